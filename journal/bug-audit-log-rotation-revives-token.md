@@ -28,7 +28,8 @@ Refusing changes while a log is unwritable was rejected: a full disk would then 
 If every copy of the logs ends before a change, no surviving record has that change. Nodes know neither tokens nor
 hosts, and a rollback's members look like a clone's. The restore prints the time at which the logs end, and an idle
 controller adds a line each minute so that this time is meaningful. Comparing it with the backup's time was rejected:
-the backup of an etcd snapshot is rightly newer than all logs.
+the backup of an etcd snapshot is rightly newer than all logs. Nodes now
+[let the restore notice](bug-restore-misses-end-of-logs.md) such a change.
 
 An image from the last minute of the logs, or of a store that the backup lacks, is still accepted, and counts as stale
 wherever another member is newer. Logging each heartbeat would only repeat `latest.backup`, which is at most 5 s old.

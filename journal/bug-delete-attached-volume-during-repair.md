@@ -29,8 +29,7 @@ a restarted agent could name, and which the next repair's views carried. A resto
 
 ## What remains
 
-After a restore, the volume of a host that was down counts as detached until that host reports. The backup cannot tell
-it from one that was detached later.
+Forgetting that holder was [a bug of its own](bug-restore-detaches-volume-of-silent-host.md), and is fixed.
 
 A host that a repair has already suspended sends nothing to the shards. If it is released after that, its requests wait
 until it reaches a controller, and fail then.
@@ -44,5 +43,5 @@ repaired since, as the manual always said.
 
 `AttachmentsTest.VolumeStaysAttachedAfterARepairHasTakenItsLease`, `RestartResumesNeitherAReleasedNorADetachedAttachment`
 and `RepairAfterAReleaseDoesNotNameTheReleasedAttachment`, and `test_volume_detached_after_the_backup_is_rolled_back`.
-What remains is shown by the expected failures `RestoreTest.VolumeOfAHostThatIsDownStaysAttached` and
+What remains is shown by the expected failure
 `AttachmentTest.ReleaseFailsTheRequestsOfASuspendedHolderThatReachesNoController`.

@@ -13,7 +13,21 @@ its backups replace no file that has such records.
 
 Requiring a *store* instead of a node is not enough: the unknown node's blank shard looks like a new one, and is formatted.
 
-**What remains.** That format still happens, because only the lost database knew that the path had a store. And once somebody creates a volume in the
-emptied database, which takes three nodes without any old store, it fences as before.
+That left two cases: the format, and the fencing once somebody had created a volume in the emptied database.
 
-**Cost.** None. **Tests.** `RestoreTest.EmptyDatabaseFencesNoHolder` and `ContinuousBackupTest.DatabaseWithOnlyNodesDoesNotReplaceAFileWithVolumes`.
+**Second fix.** A controller looks for evidence that such a database is not new: its own `latest.backup`, a store that another database has
+reconciled, or a holder's report. It passes that to the others in its heartbeat. While any has evidence, creations are refused, and the blank shards of
+unknown nodes count as missing.
+
+| Option | Result |
+|---|---|
+| Refuse to load the database | The restore's check for running controllers sees only their writes, and the status could not name the cause |
+| A record in etcd | A new cluster with one stray node would need a new command to clear it. A restart clears the heartbeat |
+| The audit log as evidence | It lies on the same machine as the backup, and a new cluster would have to delete logs that must be kept |
+
+**What remains.** A controller on a new machine that has heard from no old node and no holder has the same inputs as that of a new cluster. If the
+first node to report has neither its disk nor a `state_directory`, it formats the mount point.
+
+**Cost.** A new cluster on old machines needs the old backup moved away.
+
+**Tests.** `test_emptied_etcd.py`, `RestoreTest.EmptyDatabaseFencesNoHolder` and `ContinuousBackupTest.DatabaseWithOnlyNodesDoesNotReplaceAFileWithVolumes`.

@@ -8,6 +8,6 @@ Script: `restore_cancels_drain`, found by a model that tested the restore.
 
 **Fix.** It ends only maintenances, which would otherwise keep a dead node's members from being rebuilt. A drain that continues by mistake loses
 nothing, and `keel node list` shows it. Later drains and activations come from the effect log. A later removal counts as a drain, because
-the node may return with members that the restore needs. Nodes and stores that the backup lacks have no record to carry a drain, and start as active.
+the node may return with members that the restore needs. Nodes and stores that the backup lacks [get theirs after the verification](bug-restore-drops-assignments-of-new-volume.md).
 
 **Tests.** `RestoreTest.DrainContinuesAndMaintenanceEnds` and `AuditReplayTest.DrainsAndActivationsAreReplayed`.

@@ -22,19 +22,15 @@ Trusting that alone would lose data. Since the backup, the source may have fence
 flight, which would repeat them after the source's own. So the standby counts only once it reports that it is in standby,
 or its agent restarts. In any other state it is fenced as before.
 
-## What remains
-
-If the backup is older than the migration and the holder makes no claim, because it is down or in the middle of a
-handover, the standby is still fenced. The standby could claim with its last grants, but those may have settings and
-members that are long out of date. The simulator's random runs therefore still allow a standby to be fenced.
-
-A release of the standby's host after the backup is lost, as that of a holder is.
+The [effect log now has both attachments](bug-restore-detaches-volume-of-silent-host.md), which covers a backup from before
+the migration with a holder that makes no claim. The standby could have claimed with its last grants instead, but those
+may have settings and members that are long out of date.
 
 ## Tests
 
 `AttachmentTest.RestoreKeepsASourceThatADelayedStandbyRequestPutInStandby`,
 `MigrationTest.RestoreKeepsBothHostsIfNeitherClaimsAndTheLeaseHasMovedSinceTheBackup` and
-`RestoreDoesNotReviveADestinationThatTheSourceHasFenced`. The remaining case is the expected failure
+`RestoreDoesNotReviveADestinationThatTheSourceHasFenced`. The last case is
 `RestoreKeepsASourceInStandbyThatNeitherTheBackupNorAClaimNames`.
 
 ## Bugs of the fix
@@ -46,7 +42,5 @@ A model that tested this change found two.
 record now keeps the name, and a release ends that standby too. A timeout was the alternative, and would have fenced a
 guest whose host was only slow. The test is `MigrationTest.ReleaseAfterARestoreEndsASilentStandby`.
 
-`restore_revives_ended_migration` is **not fixed**. With a backup from during a migration, a volume that both hosts have
-since detached shows as attached, until the named host detaches it again or is released. Forgetting that name would
-strand a standby whose source is down, so the detach must become an effect in the log; that was not tried.
-`MigrationTest.RestoreDoesNotReviveAMigrationWhoseHostsHaveDetached` is the expected failure.
+`restore_revives_ended_migration`: with a backup from during a migration, a volume that both hosts had since detached
+showed as attached. The logged detaches fix that too.

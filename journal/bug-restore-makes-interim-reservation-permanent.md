@@ -10,7 +10,7 @@ Script: `restore_makes_interim_reservation_permanent`, found by a model that tes
 **Fix.** The interim allocation is kept until the verification, so that a claim can be compared with it. A claim with a new tier and the backup's
 reservation counts as a pending change of tier. The volume then gets its full reservation, and the rebalancer corrects any overbooking.
 
-**What remains.** A grant does not say that it is interim. So a clone that is newer than the backup, and is still moving, gets the override as before.
+A grant does not say that it is interim, so a clone that is newer than the backup [needs the effect log](bug-restore-drops-assignments-of-new-volume.md).
 Assuming the tier's reservation there would overbook the clones of every volume that really has none.
 
 **Tests.** `RestoreTest.ClaimTurnsNoInterimReservationIntoAnOverride` and `ClaimTurnsNoPendingChangeOfTierIntoAnOverride`.

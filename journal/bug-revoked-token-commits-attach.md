@@ -13,7 +13,11 @@ A revocation now waits for that second before it returns, and the age counts fro
 and the long poll check the token in the state that they answer from. A condition on the token's record would cover
 writes only, and not the signed grants in the answer to a report.
 
-A revocation takes 1 s longer. `/v1/tiers` and `/v1/nodes/usage` work without etcd by design, so a controller that is
-cut off from etcd still answers them for a revoked token. Neither changes a record or names a volume.
+A revocation takes 1 s longer.
+
+`/v1/tiers`, `/v1/routes`, `/v1/openapi` and `/v1/nodes/usage` read no record, so a controller that was cut off from etcd
+still answered them for a revoked token, and forged usage could confine another tenant's volume. They now need a cache
+that is at most 1 s old too. Such a controller cannot tell a partition from an outage of etcd, in which no revocation
+commits, so the audit of caps now pauses in both. `test_controller_without_etcd_answers_no_revoked_token` shows it.
 
 The test is `test_revoked_token_commits_nothing_at_a_lagging_controller`, in which a proxy holds back etcd's replies.

@@ -28,6 +28,7 @@ HeartbeatThread::HeartbeatThread(const NodeConfig& node, std::deque<ShardThread>
                  .failure_domain = node.failure_domain,
                  .instance_id = generate_random<std::uint64_t>()},
       store_marker_(node),
+      effect_revision_file_(node),
       stop_signal_(stop_request_.get_future()),
       thread_(
           reactor::start_thread_on_cpus("keel-heartbeat", cpus, [this] { send_heartbeats(); })) {}
@@ -81,6 +82,7 @@ bool HeartbeatThread::collect_reports() {
     if (report.is_serving) store_marker_.set_marker();
   }
   heartbeat_.has_had_store = store_marker_.is_set();
+  heartbeat_.effect_revision = effect_revision_file_.get_revision();
   heartbeat_.allocations = allocation_filter_.select_allocations(reports, BootClock::now());
   const std::scoped_lock lock(report_mutex_);
   node_report_.shards = std::move(reports);
@@ -92,6 +94,7 @@ bool HeartbeatThread::exchange_heartbeat() {
   try {
     const api::HeartbeatReply reply = client_.send_heartbeat(heartbeat_);
     for (ShardThread& shard : shards_) shard.apply_reply(reply);
+    effect_revision_file_.update_revision(reply.effect_revision);
     const std::scoped_lock lock(report_mutex_);
     node_report_.heartbeat_time = BootClock::now();
   } catch (const Error& error) {

@@ -1,9 +1,6 @@
 #pragma once
 
-#include <filesystem>
-#include <future>
-
-#include "node/node_config.h"
+#include "node/state_file.h"
 
 namespace keel::node {
 
@@ -16,13 +13,11 @@ class StoreMarker {
   explicit StoreMarker(const NodeConfig& node);
 
   bool is_set() const { return is_set_; }
-  // Writes the file in another thread, so that a slow disk delays no heartbeat. Logs a failure.
   void set_marker();
 
  private:
-  std::filesystem::path path_;  // Empty without a state_directory.
+  StateFile file_;
   bool is_set_ = false;
-  std::future<void> write_result_;
 };
 
 }  // namespace keel::node

@@ -12,6 +12,7 @@ class Operator:
         self.cluster = cluster
         self.backup_path = backup_path
         self.disks = {}
+        self.finish_flags = []
 
     def run_controller(self, command, *flags, **options):
         config_path = self.cluster.get_config_path("controller-0")
@@ -25,6 +26,8 @@ class Operator:
     def remove_effect_log(self, edit_line=lambda line: None):
         """Stops the controller, and leaves its logs as a release without an effect log did."""
         self.cluster.run_dev("kill", "controller-0")
+        # Unlike those of that release, these nodes know that an effect log has existed.
+        self.finish_flags = ["--allow-incomplete-logs"]
         path = self.cluster.directory / "controller-0/audit.log"
         path.with_name("audit.effects.log").unlink(missing_ok=True)
         lines = [json.loads(line) for line in path.read_text().splitlines()]
@@ -54,7 +57,7 @@ class Operator:
         """Returns the cluster's status."""
         self.restore_database()
         self.wait_for_restore_status(unreported_node_count=0, **expected_status)
-        return self.cluster.query_json("cluster", "finish-restore")
+        return self.cluster.query_json("cluster", "finish-restore", *self.finish_flags)
 
     def wait_for_restore_status(self, **expected):
         wait_until(lambda: expected.items()

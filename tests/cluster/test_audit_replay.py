@@ -153,11 +153,66 @@ def test_released_host_that_returns_gets_nothing_back(operator, has_effect_log, 
     cluster.run_dev("resume", "agent")
     time.sleep(3)  # An accepted claim would arrive meanwhile.
     assert cluster.query_json("cluster", "status")["restore"]["claimed_volume_count"] == 0
-    cluster.run_keel("cluster", "finish-restore")
+    cluster.run_keel("cluster", "finish-restore", *operator.finish_flags)
     wait_until(lambda: cluster.list_attachments()[0]["state"] == "fenced", "the host is fenced")
     assert cluster.query_json("volume", "show", "data")["host_names"] == []
     with pytest.raises(nbd.Error):
         disk.write_range(0, BLOCK_BYTES)
+
+
+@with_both_logs
+def test_only_the_volume_of_a_host_that_is_down_stays_attached(operator, has_effect_log):
+    cluster = operator.cluster
+    for name in "earlier", "later", "held":
+        cluster.create_volume(name, "1MiB")
+    CheckedDisk(cluster.attach_volume("earlier")).fill_volume()
+    operator.run_controller("backup")
+    for name in "later", "held":
+        CheckedDisk(cluster.attach_volume(name)).fill_volume()
+    for name in "earlier", "later":
+        cluster.detach_volume(name, "--force")
+    holder = operator.get_volumes()["held"]["holder"]
+    cluster.run_dev("kill", "agent")
+
+    restore_from_logs(operator, has_effect_log)
+    for name in "earlier", "later":
+        cluster.run_keel("volume", "delete", name)
+    message = cluster.run_keel("volume", "delete", "held", expected_exit_code=1).stderr
+    assert (holder if has_effect_log else "unknown-after-restore") in message
+    cluster.run_keel("host", "release", "agent" if has_effect_log else "unknown-after-restore")
+    cluster.run_keel("volume", "delete", "held")
+
+
+def test_logs_that_end_before_a_change_are_refused_after_all_nodes_have_restarted(operator,
+                                                                                  tmp_path):
+    cluster = operator.cluster
+    cluster.create_volume("data", "1MiB")
+    operator.run_controller("backup")
+    cluster.run_keel("volume", "resize", "data", "--size=2MiB")
+    old_logs = [shutil.copy(path, tmp_path)
+                for path in (cluster.directory / "controller-0").glob("audit*.log")]
+    end_revision = cluster.query_json("cluster", "status")["revision"]
+    cluster.run_keel("volume", "resize", "data", "--size=3MiB")
+    wait_until(lambda: any(int(path.read_text()) > end_revision
+                           for path in cluster.directory.glob("node-*/*.revision")),
+               "a node has stored the revision of the second resize")
+    operator.lose_database()
+    for name in cluster.get_processes():
+        if name.startswith("node-"):
+            cluster.run_dev("kill", name)
+            cluster.run_dev("start", name)
+
+    operator.run_controller("restore", "--audit-log", *old_logs)
+    cluster.run_dev("start", "controller-0")
+    operator.wait_for_restore_status(unreported_node_count=0)
+    assert "knows of a change" in cluster.run_keel("cluster", "finish-restore",
+                                                   expected_exit_code=1).stderr
+    cluster.run_dev("kill", "controller-0")
+    operator.run_restore("--force")
+    cluster.run_dev("start", "controller-0")
+    operator.wait_for_restore_status(unreported_node_count=0)
+    cluster.run_keel("cluster", "finish-restore")
+    assert operator.get_volumes()["data"]["size_bytes"] == 3 * MIB
 
 
 def test_deleted_predecessor_stays_deleted(operator):

@@ -137,5 +137,8 @@ def test_backup_restores_every_volume(stopped_cluster, manifest):
     cluster.run_keel("cluster", "finish-restore")
 
     verify_records(cluster, manifest)
+    # The agent has lost its state, so the volumes' holder is as silent as a host that is down.
+    assert cluster.query_json("volume", "show", "orders")["holder"].startswith("agent@agent/")
+    cluster.run_keel("host", "release", "agent")
     verify_exports(cluster, manifest["digests"])
     cluster.wait_until_healthy()

@@ -4,6 +4,7 @@ import contextlib
 import socket
 import threading
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 from api_client import ApiClient, create_token
 
@@ -34,8 +35,8 @@ class DelayingProxy:
                 destination.sendall(data)
 
 
-def test_revoked_token_commits_nothing_at_a_lagging_controller(start_cluster, exit_stack):
-    cluster = start_cluster(media="ram", controllers=3)
+def route_through_proxy(cluster, exit_stack):
+    """Restarts controller-1, and returns the proxy through which it reaches etcd."""
     config_path = cluster.get_config_path("controller-1")
     etcd_urls = tomllib.loads(config_path.read_text())["etcd_urls"]
     url_prefix, etcd_port = etcd_urls[0].rsplit(":", 1)
@@ -47,6 +48,30 @@ def test_revoked_token_commits_nothing_at_a_lagging_controller(start_cluster, ex
         config = config.replace(url, f"{url_prefix}:{proxy.listener.getsockname()[1]}")
     config_path.write_text(config)
     cluster.run_dev("start", "controller-1")
+    return proxy
+
+
+def test_controller_without_etcd_answers_no_revoked_token(start_cluster, exit_stack):
+    cluster = start_cluster(media="ram", controllers=3)
+    proxy = route_through_proxy(cluster, exit_stack)
+    node, administrator = create_token(cluster, "former", role="node"), ApiClient(cluster)
+    calls = [("get", "/v1/tiers", None), ("get", "/v1/routes", None), ("get", "/v1/openapi", None),
+             ("post", "/v1/nodes/usage", {})]
+    _, token = node.call_api("get", "/v1/token", controller_index=1)
+    assert [node.call_api(*call, 1)[0] for call in calls] == [200] * len(calls)
+
+    proxy.is_resumed.clear()
+    status, _ = administrator.call_api("post", "/v1/tokens/revoke", {"sha256": token["sha256"]})
+    assert status == 200
+    with ThreadPoolExecutor(len(calls)) as executor:
+        statuses = list(executor.map(lambda call: node.call_api(*call, 1)[0], calls))
+    assert statuses == [503] * len(calls)
+    proxy.is_resumed.set()
+
+
+def test_revoked_token_commits_nothing_at_a_lagging_controller(start_cluster, exit_stack):
+    cluster = start_cluster(media="ram", controllers=3)
+    proxy = route_through_proxy(cluster, exit_stack)
     cluster.create_volume("data", "1MiB", host="former")
     host, administrator = create_token(cluster, "former", host="former"), ApiClient(cluster)
     _, token = host.call_api("get", "/v1/token", controller_index=1)

@@ -7,7 +7,10 @@ from restore_operator import Operator
 def test_emptied_database_lets_a_node_format_only_on_request(start_cluster, tmp_path):
     cluster = start_cluster(media="ram")
     wait_until(lambda: list((cluster.directory / "node-0").glob("*.marker")), "the marker exists")
-    cluster.run_dev("kill", "node-0")
+    # The stores of other nodes would show the controller that etcd was emptied.
+    for name in cluster.get_processes():
+        if name.startswith("node-"):
+            cluster.run_dev("kill", name)
     store_path = cluster.get_store_path("node-0")
     store_path.unlink()
     Operator(cluster, tmp_path / "backup").lose_database()

@@ -423,12 +423,13 @@ NodeInfo ControlClient::remove_node(const std::string& name) {
   return transport_->change_node(kRemovePath, name);
 }
 
-void ControlClient::finish_restore(bool omits_offline_shards) {
+void ControlClient::finish_restore(bool omits_offline_shards, bool allows_incomplete_logs) {
   transport_->send_with_retries(
       {"POST",
        kFinishRestorePath,
        "{}",
-       {{"without_offline_shards", fmt::to_string(omits_offline_shards)}}});
+       {{"without_offline_shards", fmt::to_string(omits_offline_shards)},
+        {"allow_incomplete_logs", fmt::to_string(allows_incomplete_logs)}}});
 }
 
 void ControlClient::discard_orphans() { transport_->send_with_retries({"DELETE", kOrphansPath}); }

@@ -135,7 +135,7 @@ class ControlClient {
 
   ClusterStatus get_cluster_status();
   // Returns at once. Throws kConflict while a node has not reported its members.
-  void finish_restore(bool omits_offline_shards);
+  void finish_restore(bool omits_offline_shards, bool allows_incomplete_logs);
   // Throws kConflict while a restored volume lacks a member.
   void discard_orphans();
 

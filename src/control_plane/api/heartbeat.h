@@ -99,6 +99,8 @@ struct Heartbeat {
   std::optional<std::vector<MemberAllocation>> allocations{};
   // Whether a controller has ever accepted a store of the node. Absent means false.
   std::optional<bool> has_had_store{};
+  // The last effect_revision in a reply, also to an earlier process.
+  std::optional<Revision> effect_revision{};
 };
 
 struct StoreDirective {
@@ -127,6 +129,9 @@ struct HeartbeatReply {
   bool may_format_quarantined = false;
   // The node has lost no store, so its blank shards are new ones, and it formats them.
   bool may_format_blank = false;
+  // The revision of the last change that a restore needs from the audit logs. The node repeats it,
+  // so that a restore notices logs that end before it.
+  std::optional<Revision> effect_revision{};
 };
 
 }  // namespace keel::api

@@ -94,7 +94,8 @@ KEEL_JSON_FIELDS(MemberAllocation, store_id, member_id, allocated_bytes);
 KEEL_JSON_FIELDS(InventoryCursor, first_member_id, base_revision);
 KEEL_JSON_FIELDS(StoreInventory, store_id, entries, cursor, next_member_id);
 KEEL_JSON_FIELDS(Heartbeat, node_name, failure_domain, instance_id, heartbeat_number, stores,
-                 offline_shards, protocol_version, inventories, allocations, has_had_store);
+                 offline_shards, protocol_version, inventories, allocations, has_had_store,
+                 effect_revision);
 KEEL_JSON_FIELDS(qos::Usage, request_us, byte_us, shifted_us);
 KEEL_JSON_FIELDS(qos::Restriction, is_confined, is_demoted);
 KEEL_JSON_FIELDS(qos::LeaseUsage, volume_id, lease_epoch, usage);
@@ -106,7 +107,7 @@ KEEL_JSON_FIELDS(RecoveryBudget, reservation_iops, limit_iops);
 KEEL_JSON_FIELDS(StoreDirective, store_id, is_refused, refusal_reason, members, recovery_budget,
                  witness_space_bytes, needs_inventory, may_start_serving, next_generation, node_key,
                  queried_volume_ids, inventory_cursor);
-KEEL_JSON_FIELDS(HeartbeatReply, stores, may_format_quarantined, may_format_blank);
+KEEL_JSON_FIELDS(HeartbeatReply, stores, may_format_quarantined, may_format_blank, effect_revision);
 
 KEEL_JSON_FIELDS(StoreInfo, heartbeat, replica_count, witness_count, booked_iops, booked_bytes,
                  shard_index, member_count, is_draining, is_hung);

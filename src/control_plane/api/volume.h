@@ -34,6 +34,8 @@ struct Tier {
   std::string name;
   qos::Settings qos;
   std::uint64_t p99_budget_us = 0;
+
+  bool operator==(const Tier&) const = default;
 };
 
 struct CreateVolumeRequest {

@@ -46,7 +46,7 @@ struct ControllerDaemon::Components {
     std::ranges::move(access_api.get_routes(), std::back_inserter(routes));
     std::ranges::move(snapshot_api.get_routes(), std::back_inserter(routes));
     return metrics.measure_routes(
-        add_description_routes(restore_api.add_routes(std::move(routes))));
+        add_description_routes(database, restore_api.add_routes(std::move(routes))));
   }
 
   const ControllerConfig config;

@@ -18,7 +18,9 @@ ControllerHeartbeat build_heartbeat(Database& database, AuditLog& audit_log) {
       heartbeat.problems.push_back(
           fmt::format("its cluster_keys_file lacks the cluster key {}", security::format_hex(id)));
     }
+    heartbeat.loss_evidence = database.get_loss_detector().describe_own_evidence(context.state);
   });
+  if (!heartbeat.loss_evidence.empty()) heartbeat.problems.push_back(heartbeat.loss_evidence);
   if (const std::optional<std::string> error = database.get_backup().get_error())
     heartbeat.problems.push_back("its backup_directory is out of date: " + *error);
   if (const std::optional<std::string> error = database.get_effect_log().get_error())

@@ -45,8 +45,9 @@ CLI::App& add_file_command(
   return command;
 }
 
-void finish_restore(Duration timeout, bool omits_offline_shards, Format format) {
-  connect_to_controllers().finish_restore(omits_offline_shards);
+void finish_restore(Duration timeout, bool omits_offline_shards, bool allows_incomplete_logs,
+                    Format format) {
+  connect_to_controllers().finish_restore(omits_offline_shards, allows_incomplete_logs);
   api::ClusterStatus status;
   const bool is_finished = poll_controllers(timeout, [&](api::ControlClient& client) -> Pending {
     status = client.get_cluster_status();
@@ -90,14 +91,18 @@ void add_backup_commands(CLI::App& controller) {
 void add_restore_commands(CLI::App& cluster) {
   const auto timeout = std::make_shared<std::optional<Duration>>();
   const auto omits_offline_shards = std::make_shared<bool>();
+  const auto allows_incomplete_logs = std::make_shared<bool>();
   CLI::App& finish =
       add_command(cluster, "finish-restore", "Confirm that all nodes are present after a restore",
-                  [timeout, omits_offline_shards](Format format) {
-                    finish_restore(timeout->value_or(10min), *omits_offline_shards, format);
+                  [timeout, omits_offline_shards, allows_incomplete_logs](Format format) {
+                    finish_restore(timeout->value_or(10min), *omits_offline_shards,
+                                   *allows_incomplete_logs, format);
                   });
   add_seconds_option(finish, "--wait", *timeout, "Fail after this long; 10 minutes by default");
   finish.add_flag("--without-offline-shards", *omits_offline_shards,
                   "Give up the stores of the shards that are offline");
+  finish.add_flag("--allow-incomplete-logs", *allows_incomplete_logs,
+                  "Continue although a node knows of a change that the audit logs lack");
 
   add_command(cluster, "discard-orphans", "Delete the data for which a restore found no volume",
               [](Format format) {

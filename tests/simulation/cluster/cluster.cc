@@ -218,8 +218,11 @@ bool Cluster::has_waiting_takeover() {
         store::Store* const store = node.find_serving_store();
         const store::MemberStore* const found =
             store ? store->find_member(member.member_id) : nullptr;
+        const bool is_new_stripe = stripe.initial_generations &&
+                                   stripe.awaited_member->last_sequence == stripe.origin_sequence;
         return node.has_restarted() ||
-               (found != nullptr && found->get_state().accepted_view_id == ViewId{});
+               (found != nullptr && found->get_state().accepted_view_id == ViewId{} &&
+                !is_new_stripe);
       };
       if (stripe.awaited_member && std::ranges::any_of(stripe.members, explains_wait)) return true;
     }

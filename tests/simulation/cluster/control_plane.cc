@@ -134,12 +134,14 @@ void ControlPlane::restore_backup(const Backup& backup, bool replays_effects) {
     for (const std::string& problem : controller::replay_effects(effect_log_, restored).problems)
       context_.report_violation("incomplete effect log: " + problem);
   }
+  controller::RestoreRecord restore = restored.make_restore_record();
+  restore.base_revision = base_revision;
+  has_restored_without_logs_ |= !replays_effects;
   records_ = std::move(restored).finish_records(*cluster_keys_);
   std::erase_if(records_, [](const auto& entry) {
     return std::holds_alternative<std::monostate>(entry.second);
   });
-  records_[std::string{controller::kRestoreKey}] =
-      controller::RestoreRecord{base_revision, api::RestorePhase::kCollecting, backup.revision};
+  records_[std::string{controller::kRestoreKey}] = restore;
   state_ = {};
   effect_tracker_ = {};
   for (const auto& [key, record] : records_) {

@@ -81,6 +81,7 @@ class ControlPlane {
   // Replaces the database, as `keel controller restore` does. Replies in flight still arrive.
   // Without `replays_effects`, the logs are lost.
   void restore_backup(const Backup& backup, bool replays_effects = false);
+  bool has_restored_without_logs() const { return has_restored_without_logs_; }
 
   void set_faults(const ControlFaults& faults) { faults_ = faults; }
   // Transactions in flight when the controller goes down still reach the database.
@@ -118,6 +119,7 @@ class ControlPlane {
   HostAssignments assignments_{context_, *this};
   ControlFaults faults_;
   bool is_available_ = true;
+  bool has_restored_without_logs_ = false;
 };
 
 }  // namespace keel::simulation

@@ -32,9 +32,10 @@ void LeaseSession::request_lease_without_assignment() {
   request_lease();
 }
 
-void LeaseSession::request_standby(const LeaseSession& source) {
+void LeaseSession::request_standby(LeaseSession& source) {
   lease_epoch_ = source.lease_epoch_;
   has_application_ = false;
+  has_migration_ = source.has_migration_ = true;
   start_attach(/*is_standby=*/true);
 }
 
@@ -86,11 +87,12 @@ bool LeaseSession::may_be_fenced() const {
       control_plane.get_state().find_volume(report.volume_id) == nullptr)
     return true;
   if (!report.attach_epoch) return control_plane.is_superseded(report.volume_id, lease_epoch_);
-  // A restore loses a standby, and an attach that has reached no member.
-  const bool may_be_lost = control_plane.was_in_standby(report.volume_id, *report.attach_epoch) ||
-                           !is_attach_recoverable_;
+  // Without the effect log, a restore loses a standby, and an attach that has reached no member.
+  const bool may_be_lost =
+      (has_migration_ && control_plane.was_in_standby(report.volume_id, *report.attach_epoch)) ||
+      !is_attach_recoverable_;
   return !has_application_ || control_plane.has_later_attach(report.volume_id, lease_epoch_) ||
-         (may_be_lost && is_database_restored());
+         (may_be_lost && control_plane.has_restored_without_logs());
 }
 
 bool LeaseSession::move_application(LeaseSession& other) {

@@ -33,7 +33,7 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
   void request_lease();
   // Like request_lease, but no administrator assigns the volume to the host first.
   void request_lease_without_assignment();
-  void request_standby(const LeaseSession& source);
+  void request_standby(LeaseSession& source);
   void start_holding(const wire::Lease& lease);
 
   HostId get_host() const { return environment_.host; }
@@ -94,6 +94,7 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
   std::unique_ptr<leases::LeaseTracker> tracker_;
   bool is_assigned_before_attach_ = true;
   bool has_application_ = true;
+  bool has_migration_ = false;
   bool is_attach_recoverable_ = false;  // It took over before the restore, or began after it.
   std::uint64_t attach_attempt_count_ = 0;
   client::HolderStatistics statistics_;  // As far as probes have been recorded.

@@ -370,10 +370,11 @@ TEST_F(MigrationTest, RestoreDoesNotReviveAMigrationWhoseHostsHaveDetached) {
   for (LeaseSession* session : {&destination_, &first_}) session->start_detach(1s);
   cluster_.run_for(5s);
   ASSERT_EQ(get_lease().get_attachment_holder(), "");
-  start_restore(backup);
+  start_restore(backup, /*replays_effects=*/true);
   finish_restore();
   cluster_.run_for(10s);
-  test::expect_known_issue([&] { EXPECT_EQ(get_lease().get_attachment_holder(), ""); });
+  EXPECT_EQ(get_lease().get_attachment_holder(), "");
+  EXPECT_FALSE(get_standby_info(get_lease()));
 }
 
 TEST_F(MigrationTest, RestoreKeepsBothHostsIfNeitherClaimsAndTheLeaseHasMovedSinceTheBackup) {
@@ -405,6 +406,15 @@ TEST_F(MigrationTest, RestoreDoesNotReviveADestinationThatTheSourceHasFenced) {
 }
 
 TEST_F(MigrationTest, RestoreKeepsASourceInStandbyThatNeitherTheBackupNorAClaimNames) {
+  probe_destination();
+  h2_.set_paused(true);
+  start_restore(backup_, /*replays_effects=*/true);
+  finish_restore();
+  h2_.set_paused(false);
+  EXPECT_EQ(wait_for_outcome(start_request(first_, Operation::kWrite, kX)).code, StatusCode::kOk);
+}
+
+TEST_F(MigrationTest, RestoreWithoutLogsKeepsASourceInStandbyThatNoRecordNames) {
   probe_destination();
   h2_.set_paused(true);
   restore_backup();

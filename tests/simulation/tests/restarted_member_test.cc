@@ -4,7 +4,6 @@
 
 #include "control_plane/controller/logic/monitoring/status.h"
 #include "simulation/tests/script_fixture.h"
-#include "support/known_issue.h"
 
 namespace keel::simulation {
 namespace {
@@ -182,7 +181,19 @@ TEST_F(NewMemberTest, TakeoverAfterAnUnfinishedFirstOneDoesNotWaitForOneAbsentNo
   h1_.crash(CrashKind::kPowerLoss);
   const PendingOutcome outcome = start_request(start_attach(h2_), Operation::kRead, kX);
   cluster_.run_for(10s);
-  test::expect_known_issue([&] { EXPECT_TRUE(outcome->has_value()); });
+  EXPECT_TRUE(outcome->has_value());
+}
+
+// A's store could as well run from an image that precedes its member.
+TEST_F(NewMemberTest, TakeoverWaitsIfAStoreHasBeenOpenedSinceTheFirstLease) {
+  b_.crash(CrashKind::kPowerLoss);
+  start_attach(h1_);
+  h1_.crash(CrashKind::kPowerLoss);
+  a_.crash(CrashKind::kPowerLoss);
+  a_.start();
+  const PendingOutcome outcome = start_request(start_attach(h2_), Operation::kRead, kX);
+  cluster_.run_for(10s);
+  EXPECT_FALSE(outcome->has_value());
 }
 
 }  // namespace

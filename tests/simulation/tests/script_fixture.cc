@@ -130,10 +130,10 @@ void ScriptFixture::reconnect(const SimulatedNode& node) {
   for (const HostId host : cluster_.list_hosts()) heal(node.get_host(), host);
 }
 
-void ScriptFixture::start_restore(const ControlPlane::Backup& backup) {
+void ScriptFixture::start_restore(const ControlPlane::Backup& backup, bool replays_effects) {
   ControlPlane& control_plane = cluster_.get_control_plane();
   cluster_.set_controller_available(false);
-  control_plane.restore_backup(backup);
+  control_plane.restore_backup(backup, replays_effects);
   cluster_.set_controller_available(true);
   wait_until(
       [&] { return describe_restore(control_plane.get_state()).unreported_node_count == 0; });

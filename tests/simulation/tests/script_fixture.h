@@ -56,7 +56,7 @@ class ScriptFixture : public testing::Test {
   void reconnect(const SimulatedNode& node);
 
   // Returns when every node has reported its members.
-  void start_restore(const ControlPlane::Backup& backup);
+  void start_restore(const ControlPlane::Backup& backup, bool replays_effects = false);
   void finish_restore();
 
   static void corrupt_data_blocks(SimulatedNode& node);

@@ -135,17 +135,31 @@ TEST_F(AuditReplayTest, DrainsAndActivationsAreReplayed) {
   EXPECT_TRUE(restored.stores.at(0).is_draining);
 }
 
-TEST_F(AuditReplayTest, AssignmentsOfAVolumeThatTheBackupLacksAreReported) {
+TEST_F(AuditReplayTest, AssignmentsOfAVolumeThatTheBackupLacksAreKeptForItsClaim) {
   {
     EffectLog log{path};
     start_log(log, 50);
+    volume.lease.epoch = LeaseEpoch{1};
     volume.host_names = {"first", "second"};
     commit_volume(log, 101);
   }
   RestoredRecords records{{}, kBackupRevision};
-  EXPECT_THAT(replay_audit_logs({&path, 1}, absl::FromUnixSeconds(kBackupSeconds), keys, records)
-                  .omitted_host_names,
-              ElementsAre(testing::Pair(volume.volume_id, volume.host_names)));
+  replay_audit_logs({&path, 1}, absl::FromUnixSeconds(kBackupSeconds), keys, records);
+  const Record record =
+      std::move(records).finish_records(keys).at(get_logged_volume_key(volume.volume_id));
+  EXPECT_EQ(std::get<LoggedVolumeRecord>(record).host_names, volume.host_names);
+}
+
+TEST_F(AuditReplayTest, OnlyAChangeRaisesTheConfirmedRevision) {
+  EffectLog log{path};
+  start_log(log, 50);
+  commit_volume(log, 101);
+  EXPECT_EQ(log.get_confirmed_revision(), Revision{});
+  volume.size_bytes += kMiB;
+  commit_volume(log, 102);
+  start_log(log, 103);
+  commit_volume(log, 104);
+  EXPECT_EQ(log.get_confirmed_revision(), Revision{102});
 }
 
 TEST_F(AuditReplayTest, RotationOfTheEffectLogLosesNoEffect) {

@@ -1,6 +1,8 @@
 #include "control_plane/controller/logic/restore/restore.h"
 
+#include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/repair/salvage.h"
+#include "control_plane/controller/logic/restore/effect_replay.h"
 #include "control_plane/controller/logic/restore/volume_verification.h"
 #include "support/known_issue.h"
 #include "unit/controller_logic/planner_fixture.h"
@@ -26,17 +28,33 @@ class RestoreTest : public PlannerTest {
 
   void take_backup() { backup_ = state; }
 
+  static Records list_records(const ClusterState& source) {
+    Records records;
+    const auto add_write = [&](const Write& write) { records[write.key] = write.record; };
+    for (const auto& [name, node] : source.get_nodes()) add_write(source.make_write(node.record));
+    for (const auto& [name, volume] : source.get_volumes()) add_write(source.make_write(*volume));
+    return records;
+  }
+
+  // The next restore replays an effect log that ends at the current state.
+  void copy_effect_log() {
+    EffectTracker tracker;
+    for (const auto& [key, record] : list_records(state))
+      tracker.load_record(key, state.get_key_revision(key), record);
+    tracker.finish_snapshot(state.get_revision());
+    effect_log_ = {tracker.make_checkpoint().value()};
+  }
+
   void restore_backup() {
+    RestoredRecords records{list_records(backup_), backup_.get_revision()};
+    const Revision complete_revision = replay_effects(effect_log_, records).complete_revision;
+    RestoreRecord restore = records.make_restore_record();
+    restore.base_revision = kBaseRevision;
+    restore.complete_revision = complete_revision;
     state = {};
-    const auto load = [&](const Write& write) {
-      state.load_record(write.key, get_successor(kBaseRevision),
-                        prepare_restored_record(write.record, backup_.get_revision()));
-    };
-    for (const auto& [name, node] : backup_.get_nodes()) load(state.make_write(node.record));
-    for (const auto& [name, volume] : backup_.get_volumes()) load(state.make_write(*volume));
-    state.load_record(
-        std::string{kRestoreKey}, kBaseRevision,
-        RestoreRecord{kBaseRevision, api::RestorePhase::kCollecting, backup_.get_revision()});
+    for (const auto& [key, record] : std::move(records).finish_records(*get_context().cluster_keys))
+      state.load_record(key, get_successor(kBaseRevision), record);
+    state.load_record(std::string{kRestoreKey}, kBaseRevision, restore);
     state.finish_snapshot(get_successor(kBaseRevision), now);
     for (api::Heartbeat& node : nodes) {
       node.stores[0].reconciled_revision = Revision{500};
@@ -114,6 +132,7 @@ class RestoreTest : public PlannerTest {
 
  private:
   ClusterState backup_;
+  std::vector<Effects> effect_log_;
   VolumeId volume_id_{};
 };
 
@@ -476,17 +495,99 @@ TEST_F(RestoreTest, VolumeOfAHostThatIsDownStaysAttached) {
   add_members_of(lease);
   finish_restore();
   ASSERT_FALSE(state.is_restoring());
-  const api::VolumeInfo volume = describe_volume(get_context(), state.get_volume("a"));
-  test::expect_known_issue([&] { EXPECT_EQ(volume.holder, "host"); });
+  EXPECT_EQ(describe_volume(get_context(), state.get_volume("a")).holder, "host");
+  EXPECT_ERROR(plan_delete(get_context(), lease.volume_id, false), kConflict, "is attached");
+  EXPECT_ERROR(attach_volume("a"), kConflict, "is attached");
+
+  execute_plan([](const Context& context) { return plan_release(context.state, "host"); });
+  EXPECT_TRUE(state.get_volume("a").lease.has_attachment_ended);
+}
+
+TEST_F(RestoreTest, LoggedAttachOfAHostThatIsDownIsKept) {
+  const wire::Lease lease = reach_epoch();
+  copy_effect_log();
+  restore_backup();
+  add_members_of(lease);
+  finish_restore();
+  EXPECT_EQ(state.get_volume("a").lease.get_attachment_holder(), "host");
+  EXPECT_TRUE(is_active_attachment(state.get_volume("a").lease, lease.lease_epoch));
+}
+
+TEST_F(RestoreTest, LoggedDetachIsKept) {
+  const wire::Lease lease = reach_epoch();
+  take_backup();
+  execute_plan(
+      [&](const Context& context) { return plan_detach(context, make_clean_report(lease, 1)); });
+  copy_effect_log();
+  restore_backup();
+  add_members_of(lease);
+  finish_restore();
+  EXPECT_EQ(state.get_volume("a").lease.get_attachment_holder(), "");
+}
+
+TEST_F(RestoreTest, AttachmentThatOnlyMembersKnowLastsUntilItsRelease) {
+  const wire::Lease lease = reach_epoch();
+  restore_backup();
+  add_members_of(lease);
+  finish_restore();
+  EXPECT_ERROR(plan_delete(get_context(), lease.volume_id, false), kConflict, kUnknownHolder);
+  execute_plan([](const Context& context) { return plan_release(context.state, kUnknownHolder); });
+  EXPECT_EQ(state.get_volume("a").lease.get_attachment_holder(), "");
+}
+
+// The backup's second replica was not a member under the logged lease.
+TEST_F(RestoreTest, LoggedLeaseDoesNotVouchForAReplicaThatASalvageMayHaveDiscarded) {
+  const StripeRecord stripe = get_stripe();
+  reach_epoch();
+  copy_effect_log();
+  restore_backup();
+  const auto [survivor, discarded, witness] = stripe.members;
+  add_member(get_node_index(survivor.store_id), kReplica, 1, 30, survivor.member_id);
+  add_member(get_node_index(witness.store_id), kWitness, 1, 30);
+  add_member(get_node_index(discarded.store_id), kReplica, 0, 20, discarded.member_id);
+  set_previous_epoch(get_node_index(discarded.store_id));
+  finish_restore();
+  EXPECT_THAT(list_member_nodes(), UnorderedElementsAre(get_node_index(survivor.store_id),
+                                                        get_node_index(witness.store_id)));
+}
+
+TEST_F(RestoreTest, MemberThatTheBackupHasGivenUpIsExpectedAgain) {
+  const wire::Lease lease = reach_epoch();
+  VolumeRecord volume = state.get_volume("a");
+  volume.stripes[0].members[0].is_given_up = true;
+  commit_transaction({state.make_write(volume)});
+  take_backup();
+  for (const bool is_claimed : {false, true}) {
+    restore_backup();
+    add_members_of(lease);
+    if (is_claimed) send_claim(lease);
+    finish_restore();
+    EXPECT_THAT(get_stripe().members, testing::Each(testing::Field(&Member::is_given_up, false)));
+  }
 }
 
 TEST_F(RestoreTest, DrainOfANodeThatTheBackupLacksContinues) {
   add_nodes(1);
   set_node_state(5, api::NodeState::kDraining);
+  copy_effect_log();
   restore_backup();
   send_heartbeat(5);
-  const api::NodeState node_state = state.get_node("node-5").record.state;
-  test::expect_known_issue([&] { EXPECT_EQ(node_state, api::NodeState::kDraining); });
+  finish_restore();
+  ASSERT_FALSE(state.is_restoring());
+  EXPECT_EQ(state.get_node("node-5").record.state, api::NodeState::kDraining);
+}
+
+TEST_F(RestoreTest, DrainOfAStoreThatTheBackupLacksContinues) {
+  add_nodes(1);
+  NodeRecord node = state.get_node("node-5").record;
+  node.stores[0].is_draining = true;
+  commit_transaction({state.make_write(node)});
+  copy_effect_log();
+  restore_backup();
+  send_heartbeat(5);
+  finish_restore();
+  EXPECT_EQ(state.get_node("node-5").record.state, api::NodeState::kActive);
+  EXPECT_TRUE(state.get_node("node-5").record.stores[0].is_draining);
 }
 
 TEST_F(RestoreTest, InterimReservationOfAVolumeThatTheBackupLacksIsNoOverride) {
@@ -494,10 +595,80 @@ TEST_F(RestoreTest, InterimReservationOfAVolumeThatTheBackupLacksIsNoOverride) {
   pending.interim_allocation = {.size_bytes = pending.size_bytes};
   commit_transaction({state.make_write(pending)});
   const wire::Lease lease = attach_volume("b");
+  copy_effect_log();
   restore_backup();
   send_claim(lease);
+  finish_restore();
+  EXPECT_FALSE(state.get_volume("b").overrides.reservation_iops);
+  EXPECT_EQ(state.get_volume("b").get_granted_qos(), pending.qos);
+}
+
+TEST_F(RestoreTest, VolumeThatTheBackupLacksKeepsChangesThatItsHolderHasMissed) {
+  create_small_volume("b");
+  const wire::Lease lease = attach_volume("b");
+  VolumeRecord changed = state.get_volume("b");
+  changed.host_names = {"first", "second"};
+  changed.size_bytes *= 2;
+  changed.overrides.weight = changed.qos.weight = 7;
+  commit_transaction({state.make_write(changed)});
+  copy_effect_log();
+  restore_backup();
+  send_claim(lease);
+  finish_restore();
   const VolumeRecord& volume = state.get_volume("b");
-  test::expect_known_issue([&] { EXPECT_FALSE(volume.overrides.reservation_iops); });
+  EXPECT_EQ(volume.host_names, changed.host_names);
+  EXPECT_EQ(volume.size_bytes, changed.size_bytes);
+  EXPECT_EQ(volume.qos, changed.qos);
+  EXPECT_THAT(state.get_logged_volumes(), testing::IsEmpty());
+}
+
+TEST_F(RestoreTest, ReleasedHolderRecoversAVolumeThatTheBackupLacksButNotItsLease) {
+  create_small_volume("b");
+  wire::Lease lease = attach_volume(api::AttachRequest{.volume_name = "b", .holder = "host"});
+  lease.is_takeover = false;
+  execute_plan([](const Context& context) { return plan_release(context.state, "host"); });
+  copy_effect_log();
+  restore_backup();
+  send_claim(lease);
+  finish_restore();
+  EXPECT_EQ(state.get_volume("b").lease.get_attachment_holder(), "");
+  EXPECT_TRUE(send_report(make_clean_report(lease, 2)).is_fenced);
+}
+
+TEST_F(RestoreTest, LogThatEndsBeforeAChangeThatANodeKnowsIsReported) {
+  copy_effect_log();
+  const Revision end_revision = state.get_revision();
+  restore_backup();
+  nodes[3].effect_revision = end_revision;
+  send_heartbeat(3);
+  check_log_end(state);
+  nodes[3].effect_revision = get_successor(end_revision);
+  send_heartbeat(3);
+  EXPECT_ERROR(check_log_end(state), kConflict, "node \"node-3\" knows of a change");
+}
+
+TEST_F(RestoreTest, NodeKeepsTheLastEffectRevisionOfItsOwnCluster) {
+  const auto select_revision = [&](Revision known_revision, Revision confirmed_revision) {
+    return select_effect_revision(state, {.effect_revision = known_revision}, confirmed_revision);
+  };
+  EXPECT_EQ(select_revision(Revision{2}, Revision{3}), Revision{3});
+  EXPECT_EQ(select_revision(Revision{4}, Revision{3}), Revision{4});
+  EXPECT_EQ(select_revision(kBaseRevision, Revision{3}), Revision{3});
+  state = {};
+  EXPECT_EQ(select_revision(kBaseRevision, Revision{3}), std::nullopt);
+}
+
+// No surviving record has a generation from after the end of the log.
+TEST_F(RestoreTest, DiskImageFromAfterTheLastLoggedGenerationIsRefused) {
+  copy_effect_log();
+  const api::Heartbeat image = nodes[0];
+  advance_time(10s);
+  ASSERT_GT(nodes[0].stores[0].generation, image.stores[0].generation + 1);
+  nodes[0] = image;
+  ++nodes[0].instance_id;
+  restore_backup();
+  const bool is_refused = send_heartbeat(0).stores.at(0).is_refused;
+  test::expect_known_issue([&] { EXPECT_TRUE(is_refused); });
 }
 
 TEST_F(RestoreTest, DrainContinuesAndMaintenanceEnds) {

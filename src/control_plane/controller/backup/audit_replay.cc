@@ -47,8 +47,9 @@ std::set<fs::path> add_effect_logs(std::span<const fs::path> paths) {
 
 void add_request(const Json& line, absl::Time time, Logs& logs) {
   using namespace api;
-  constexpr auto kReplayedPaths = std::to_array<std::string_view>(
-      {kRevokePath, kUpdatePath, kRollbackPath, kAssignPath, kUnassignPath, kRotateKeyPath});
+  constexpr auto kReplayedPaths =
+      std::to_array<std::string_view>({kRevokePath, kUpdatePath, kRollbackPath, kAssignPath,
+                                       kUnassignPath, kRotateKeyPath, kDetachPath});
   logs.effect_revision = std::max(logs.effect_revision, line.value("effect_revision", Revision{}));
   LoggedRequest request{.time = time, .path = line.value("path", "")};
   if (!line.contains("token") || (line["status"] != 200 && line["status"] < 500) ||
@@ -130,9 +131,9 @@ std::set<security::ClusterKeyId> remove_undecryptable_effects(std::vector<Effect
       effects.cluster_key_id.reset();
     std::erase_if(effects.volumes, [&](const VolumeEffect& effect) {
       return effect.record &&
-             records.find_current_volume(effect.record->get_lineage_id(), effect.tenant) ==
+             records.find_current_volume(effect.record->get_lineage_id(), effect.state.tenant) ==
                  nullptr &&
-             is_missing(effect.revision, effect.record->volume_key.cluster_key_id);
+             is_missing(effect.state.revision, effect.record->volume_key.cluster_key_id);
     });
   }
   return missing_ids;
@@ -152,8 +153,7 @@ AuditReplayResult replay_audit_logs(std::span<const fs::path> paths, absl::Time 
       logs.effects, [](const Effects& effects) { return !effects.volumes.empty(); });
   const bool has_effect_log = !logs.effects.empty();
   const auto missing_key_ids = remove_undecryptable_effects(logs.effects, cluster_keys, records);
-  auto [complete_revision, problems, omitted_host_names] =
-      replay_effects(std::move(logs.effects), records);
+  auto [complete_revision, problems] = replay_effects(std::move(logs.effects), records);
   const bool is_complete = logs.effect_revision <= complete_revision;
   for (const security::ClusterKeyId id : missing_key_ids) {
     problems.push_back(fmt::format("they need the cluster key {}, which cluster_keys_file lacks",
@@ -167,8 +167,7 @@ AuditReplayResult replay_audit_logs(std::span<const fs::path> paths, absl::Time 
         has_effect_log ? fmt::format("end at revision {}", to_integer(complete_revision))
                        : "are missing"));
   }
-  if (has_volume_effects)
-    return {std::move(problems), logs.end_time, std::move(omitted_host_names)};
+  if (has_volume_effects) return {std::move(problems), logs.end_time, complete_revision};
 
   if (logs.effect_revision == Revision{} && logs.truncation_time > backup_time) {
     problems.push_back(fmt::format(
@@ -178,7 +177,7 @@ AuditReplayResult replay_audit_logs(std::span<const fs::path> paths, absl::Time 
   if (is_complete) std::erase_if(logs.requests, std::mem_fn(&LoggedRequest::has_effect_log));
   std::ranges::move(replay_requests(std::move(logs.requests), backup_time, cluster_keys, records),
                     std::back_inserter(problems));
-  return {std::move(problems), logs.end_time};
+  return {std::move(problems), logs.end_time, complete_revision};
 }
 
 }  // namespace keel::controller

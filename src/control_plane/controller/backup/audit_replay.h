@@ -14,7 +14,7 @@ struct AuditReplayResult {
   std::vector<std::string> problems;
   // The time of the last line. No log shows whether changes followed it.
   std::optional<absl::Time> end_time;
-  std::map<VolumeId, std::vector<std::string>> omitted_host_names{};  // See EffectReplayResult.
+  Revision complete_revision{};  // See EffectReplayResult.
 };
 
 // Applies the later effects (logic/restore/effects.h) to a backup's `records`. Also reads the

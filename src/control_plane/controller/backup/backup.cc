@@ -80,10 +80,14 @@ class RecordStore {
   logging::ProgressLine progress_;
 };
 
+bool accepts_incomplete_logs(const RestoreOptions& options) {
+  return options.allows_incomplete_logs ||
+         std::ranges::all_of(options.audit_logs,
+                             [](const std::filesystem::path& path) { return path == "/dev/null"; });
+}
+
 void check_completeness(const AuditReplayResult& replay, const RestoreOptions& options) {
-  const bool has_no_log = std::ranges::all_of(
-      options.audit_logs, [](const std::filesystem::path& path) { return path == "/dev/null"; });
-  if (replay.problems.empty() || options.allows_incomplete_logs || has_no_log) return;
+  if (replay.problems.empty() || accepts_incomplete_logs(options)) return;
   throw Error(
       StatusCode::kConflict,
       fmt::format("the audit logs may lack confirmed changes since the backup: {}; use a "
@@ -94,15 +98,9 @@ void check_completeness(const AuditReplayResult& replay, const RestoreOptions& o
 
 std::vector<std::string> list_warnings(const AuditReplayResult& replay, absl::Time backup_time) {
   std::vector<std::string> warnings;
-  warnings.reserve(replay.problems.size() + replay.omitted_host_names.size() + 1);
+  warnings.reserve(replay.problems.size() + 1);
   for (const std::string& problem : replay.problems)
     warnings.push_back("The audit logs are incomplete: " + problem + ".");
-  for (const auto& [volume_id, host_names] : replay.omitted_host_names) {
-    warnings.push_back(
-        fmt::format("The volume with volume_id={} is newer than the backup. If it is recovered, "
-                    "assign it to {} again.",
-                    api::format_volume_id(volume_id), fmt::join(host_names, ", ")));
-  }
   warnings.push_back(fmt::format(
       "The backup and the audit logs end at {}. Repeat any later revocation, resize, rollback, "
       "assignment or key rotation.",
@@ -112,9 +110,12 @@ std::vector<std::string> list_warnings(const AuditReplayResult& replay, absl::Ti
   return warnings;
 }
 
-// Throws Error if a record has an unknown version, or a key that the controller cannot unwrap.
-Records prepare_records(const ControllerConfig& config, const Backup& backup,
-                        const RestoreOptions& options, std::vector<std::string>& warnings) {
+// Throws Error if a record has an unknown version, or a key that the controller cannot unwrap. The
+// result lacks the base_revision.
+std::pair<Records, RestoreRecord> prepare_records(const ControllerConfig& config,
+                                                  const Backup& backup,
+                                                  const RestoreOptions& options,
+                                                  std::vector<std::string>& warnings) {
   const auto cluster_keys = security::ClusterKeys::load_file(config.cluster_keys_file);
   Records decoded;
   for (const auto& [key, value] : backup.records) decoded[key] = decode_record(key, value);
@@ -125,6 +126,8 @@ Records prepare_records(const ControllerConfig& config, const Backup& backup,
   check_completeness(replay, options);
   warnings = list_warnings(replay, backup_time);
 
+  RestoreRecord restore = records.make_restore_record();
+  if (!accepts_incomplete_logs(options)) restore.complete_revision = replay.complete_revision;
   Records prepared = std::move(records).finish_records(cluster_keys);
   if (std::ranges::any_of(prepared, [&](const auto& entry) {
         const auto* volume = std::get_if<VolumeRecord>(&entry.second);
@@ -135,7 +138,7 @@ Records prepare_records(const ControllerConfig& config, const Backup& backup,
         "Volumes need an earlier line of cluster_keys_file. Run `keel cluster rotate-key` before "
         "you delete it.");
   }
-  return prepared;
+  return {std::move(prepared), std::move(restore)};
 }
 
 }  // namespace
@@ -158,7 +161,7 @@ BackupSummary restore_backup(const ControllerConfig& config, const std::filesyst
                              const RestoreOptions& options) {
   const Backup backup = load_backup_file(path);
   BackupSummary summary = summarize_backup(backup);
-  Records records = prepare_records(config, backup, options, summary.warnings);
+  auto [records, restore] = prepare_records(config, backup, options, summary.warnings);
   RecordStore store(config);
   if (store.has_running_controller())
     throw Error(StatusCode::kConflict, "a controller is running; stop all controllers first");
@@ -185,7 +188,8 @@ BackupSummary restore_backup(const ControllerConfig& config, const std::filesyst
   for (const auto& [key, record] : records) writes.push_back({key, encode_record(record)});
   store.write_restore_record({base_revision, api::RestorePhase::kWriting, backup.revision});
   store.write_records(std::move(writes));
-  store.write_restore_record({base_revision, api::RestorePhase::kCollecting, backup.revision});
+  restore.base_revision = base_revision;
+  store.write_restore_record(restore);
   return summary;
 }
 

@@ -1,6 +1,6 @@
 #include "control_plane/controller/backup/effect_codec.h"
 
-#include "control_plane/api/json_codec.h"
+#include "control_plane/controller/database/effect_fields.h"
 #include "control_plane/controller/database/record_codec.h"
 #include "keel/status.h"
 
@@ -23,11 +23,8 @@ struct EffectLine {
 
 namespace keel::api {
 
-KEEL_JSON_FIELDS(controller::VolumeEffect, revision, volume_id, tenant, size_bytes,
-                 granted_size_bytes, host_names, lease_epoch, attach_epoch, has_attachment_ended,
-                 is_deleted);
+KEEL_JSON_FIELDS(controller::VolumeEffect, state, is_deleted);
 KEEL_JSON_FIELDS(controller::StoreGeneration, store_id, generation);
-KEEL_JSON_FIELDS(controller::DrainEffect, node_name, is_draining, draining_store_ids);
 KEEL_JSON_FIELDS(controller::Effects, previous_revision, revision, volumes, revoked_tokens,
                  cluster_key_id, generations, base_revision, backup_revision, drains);
 KEEL_JSON_FIELDS(controller::EncodedRecord, key, value);
@@ -59,7 +56,8 @@ Effects decode_effects(std::string_view line) {
       throw Error(StatusCode::kInvalidArgument, fmt::format("\"{}\" is no volume's key", key));
     volumes[volume->volume_id] = std::make_shared<VolumeRecord>(*volume);
   }
-  for (VolumeEffect& effect : decoded.effects.volumes) effect.record = volumes[effect.volume_id];
+  for (VolumeEffect& effect : decoded.effects.volumes)
+    effect.record = volumes[effect.state.volume_id];
   return std::move(decoded.effects);
 }
 

@@ -52,20 +52,28 @@ void EffectLog::record_writes(Revision revision, const Transaction& writes) {
 void EffectLog::enqueue_effects(std::optional<Effects> effects) {
   if (!effects) return;
   if (effects->has_change()) change_revision_ = effects->revision;
-  queue_.push_back({++last_number_, BootClock::now(), *std::move(effects)});
+  if (effects->has_change() && !effects->is_checkpoint()) observed_revision_ = effects->revision;
+  queue_.push_back({++last_number_, BootClock::now(), *std::move(effects), observed_revision_});
   signal_.notify();
 }
 
 Revision EffectLog::wait_until_durable() {
   std::unique_lock lock(mutex_);
   const Revision revision = change_revision_;
+  const Revision observed_revision = observed_revision_;
   const std::uint64_t number = last_number_;
   if (std::ranges::any_of(queue_, &Effects::has_change, &Entry::effects)) {
     queue_written_.wait_for(lock, queue_.front().time + kRequestDelayMax - BootClock::now(), [&] {
       return error_ || queue_.empty() || queue_.front().number > number;
     });
   }
+  confirmed_revision_ = std::max(confirmed_revision_, observed_revision);
   return revision;
+}
+
+Revision EffectLog::get_confirmed_revision() const {
+  const std::scoped_lock lock(mutex_);
+  return confirmed_revision_;
 }
 
 std::optional<std::string> EffectLog::get_error() const {
@@ -116,6 +124,7 @@ void EffectLog::write_queue() {
 
   lock.lock();
   std::erase_if(queue_, [&](const Entry& entry) { return entry.number <= entries.back().number; });
+  confirmed_revision_ = std::max(confirmed_revision_, entries.back().observed_revision);
   error_.reset();
   queue_written_.notify_all();
 }

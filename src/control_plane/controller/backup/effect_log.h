@@ -32,6 +32,9 @@ class EffectLog {
   // Waits until the effects so far are durable, unless the disk is failing or takes over a second.
   // Returns the revision of the last one.
   Revision wait_until_durable();
+  // Returns the revision of the last change that is durable, or that wait_until_durable has let a
+  // request confirm. It is zero until this process has seen a change.
+  Revision get_confirmed_revision() const;
   // Returns why the file lacks an effect, if it does for longer than usual.
   std::optional<std::string> get_error() const;
 
@@ -54,11 +57,14 @@ class EffectLog {
     std::uint64_t number = 0;
     TimePoint time;
     Effects effects;
+    Revision observed_revision{};  // The value of observed_revision_ with these effects.
   };
   std::vector<Entry> queue_;  // An entry stays until it is durable.
   std::uint64_t last_number_ = 0;
   TimePoint periodic_time_ = BootClock::now();
   Revision change_revision_{};
+  Revision observed_revision_{};  // Unlike change_revision_, it omits checkpoints.
+  Revision confirmed_revision_{};
   std::optional<std::string> error_;
 
   // These belong to writer_.

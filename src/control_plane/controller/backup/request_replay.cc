@@ -7,6 +7,7 @@
 #include "control_plane/api/protocol.h"
 #include "control_plane/controller/logic/access/assignments.h"
 #include "control_plane/controller/logic/leases/attachments.h"
+#include "control_plane/controller/logic/restore/logged_volumes.h"
 #include "control_plane/controller/logic/restore/volume_verification.h"
 #include "control_plane/controller/logic/volumes/rollback.h"
 #include "control_plane/controller/logic/volumes/volume_settings.h"
@@ -15,6 +16,7 @@ namespace keel::controller {
 namespace {
 
 constexpr absl::Duration kClockDifferenceMax = absl::Minutes(1);
+constexpr std::size_t kDetachedEpochCountMax = 16;
 
 struct Rollback {
   const LoggedRequest* line = nullptr;
@@ -50,6 +52,8 @@ class RequestReplay {
       if (line.time < restore_time) continue;
       if (line.path == api::kRollbackPath) {
         add_rollback(line);
+      } else if (line.path == api::kDetachPath) {
+        add_detach(line);
       } else if (line.path != api::kRotateKeyPath) {
         update_lines.push_back(&line);
       } else if (line.is_confirmed && !precedes_backup(line)) {
@@ -59,6 +63,7 @@ class RequestReplay {
     replay_rollbacks();
     for (const LoggedRequest* line : update_lines) add_update(*line);
     for (const auto& [lineage_id, updates] : updates_) replay_updates(lineage_id, updates);
+    replay_detaches();
     return std::move(problems_);
   }
 
@@ -264,6 +269,25 @@ class RequestReplay {
     }
   }
 
+  void add_detach(const LoggedRequest& line) try {
+    if (!line.is_confirmed) return;
+    const auto report = api::decode_json<wire::LeaseReport>(line.body);
+    detached_epochs_[report.volume_id].insert(report.attach_epoch.value_or(report.lease_epoch));
+  } catch (const Error&) {
+    // The line lacks a long body, so the volume stays attached.
+  }
+
+  // No line has the epoch of an attach, so only the members show which attachment was the last.
+  void replay_detaches() {
+    for (const auto& [volume_id, epochs] : detached_epochs_) {
+      const auto entry = records_.get_volumes().find(volume_id);
+      if (entry == records_.get_volumes().end()) continue;
+      LeaseRecord& lease = records_.find_volume(volume_id, entry->second.tenant)->lease;
+      std::copy_n(epochs.rbegin(), std::min(epochs.size(), kDetachedEpochCountMax),
+                  std::back_inserter(get_or_create_replay(lease).detached_epochs));
+    }
+  }
+
   void add_problem(const VolumeRecord& volume, std::string_view change) {
     const std::string problem =
         fmt::format("{} of volume \"{}\" of tenant \"{}\" timed out, and may have been applied",
@@ -279,6 +303,7 @@ class RequestReplay {
   std::map<VolumeId, VolumeId> successor_ids_;  // Those of replayed rollbacks.
   std::vector<Rollback> rollbacks_;
   std::map<VolumeId, Updates> updates_;  // By lineage_id.
+  std::map<VolumeId, std::set<LeaseEpoch>> detached_epochs_;
   std::vector<std::string> problems_;
   absl::BitGen random_;
 };

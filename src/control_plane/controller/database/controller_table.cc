@@ -8,7 +8,8 @@
 
 namespace keel::controller {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ControllerHeartbeat, newest_key_id, problems)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ControllerHeartbeat, newest_key_id, problems,
+                                                loss_evidence)
 
 std::string encode_heartbeat(const ControllerHeartbeat& heartbeat) {
   return nlohmann::json(heartbeat).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);

@@ -17,6 +17,7 @@ struct ControllerHeartbeat {
   // The identifier of the last key in the controller's cluster_keys_file.
   std::string newest_key_id;
   std::vector<std::string> problems;
+  std::string loss_evidence{};  // See LossDetector.
 
   bool operator==(const ControllerHeartbeat&) const = default;
 };

@@ -390,6 +390,7 @@ void Database::load_snapshot() {
     if (entry.key != head_key_) backup.records[record_key] = entry.value.value();
   });
   backup.revision = revision;
+  loss_detector_.inspect_backup(backup, config_.backup_directory / ContinuousBackup::kFileName);
   backup_.replace_records(std::move(backup));
   effects.finish_snapshot(revision);
   effect_log_.replace_state(std::move(effects));

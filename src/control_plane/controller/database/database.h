@@ -15,6 +15,7 @@
 #include "control_plane/controller/database/etcd_client.h"
 #include "control_plane/controller/database/etcd_monitor.h"
 #include "control_plane/controller/database/heartbeat_backlog.h"
+#include "control_plane/controller/database/loss_detector.h"
 #include "control_plane/controller/database/state_mutex.h"
 #include "control_plane/controller/logic/state/context.h"
 
@@ -73,12 +74,17 @@ class Database {
   void write_heartbeat(const std::string& controller_name, std::optional<std::string> value);
   // Only a Planner or a Reader may use the result, which has the revision of its Context.
   const ControllerTable& get_controllers() const { return controllers_; }
+  // Only a Planner or a Reader may call it. See LossDetector::describe_evidence.
+  std::string describe_loss_evidence() const {
+    return loss_detector_.describe_evidence(state_, controllers_);
+  }
 
   ClusterKeysFile& get_cluster_keys_file() { return cluster_keys_; }
   EtcdMonitor& get_etcd_monitor() { return etcd_monitor_; }
   ContinuousBackup& get_backup() { return backup_; }
   EffectLog& get_effect_log() { return effect_log_; }
   HeartbeatBacklog& get_heartbeat_backlog() { return heartbeat_backlog_; }
+  LossDetector& get_loss_detector() { return loss_detector_; }
 
   void compact_history(Revision revision) { etcd_.compact_history(revision); }
 
@@ -128,6 +134,7 @@ class Database {
   ClusterKeysFile cluster_keys_;
   ContinuousBackup backup_;
   EffectLog effect_log_;
+  LossDetector loss_detector_;
   EtcdMonitor etcd_monitor_{config_.etcd_urls, config_.etcd_tls};
   EtcdClient etcd_;
   // Most of the cost of etcd's gateway is per request, so concurrent requests share theirs. Batches

@@ -4,6 +4,7 @@
 
 #include "common/base/geometry.h"
 #include "control_plane/api/json_fields.h"
+#include "control_plane/controller/database/effect_fields.h"
 #include "keel/status.h"
 
 namespace keel::api {
@@ -18,17 +19,18 @@ KEEL_JSON_FIELDS(controller::StripeRecord, members, candidate, membership_versio
                  is_clean, is_available, excluded_slot, snapshot_block_count, origin_sequence,
                  replicated_snapshot_id, member_progress, ancestors, allocated_bytes,
                  has_final_progress, is_progress_complete, awaited_member, abandoned_members,
-                 replaced_member, full_member_id);
+                 replaced_member, full_member_id, initial_generations);
 KEEL_JSON_FIELDS(controller::OriginRecord, name, volume_id, snapshot_id, family_id);
 KEEL_JSON_FIELDS(controller::SnapshotRange, volume_id, last_snapshot_id);
 KEEL_JSON_FIELDS(controller::LineageRecord, lineage_id, rollback_request_id, is_predecessor,
                  base_ranges);
 KEEL_JSON_FIELDS(controller::StandbyRecord, holder, attach_epoch, is_source, last_lease_epoch,
                  has_requests);
+KEEL_JSON_FIELDS(controller::ReplayRecord, membership_epoch, effect_revision, detached_epochs);
 KEEL_JSON_FIELDS(controller::LeaseRecord, epoch, holder_kind, holder, is_takeover, attach_epoch,
                  attach_request_ids, report_number, confirmed_revision, is_report_requested,
                  unconfirmed_update_revision, epoch_floor, claimed_snapshot_id,
-                 has_attachment_ended, standby, former_holder, restored_standby);
+                 has_attachment_ended, standby, former_holder, restored_standby, replay);
 KEEL_JSON_FIELDS(controller::AttachmentIo, attach_epoch, totals);
 KEEL_JSON_FIELDS(controller::IoAccount, totals, attachments, dropped_epoch);
 KEEL_JSON_FIELDS(controller::DeletedAccount, volume_id, attachments, dropped_epoch);
@@ -43,13 +45,15 @@ KEEL_JSON_FIELDS(controller::SnapshotRecord, volume_id, snapshot_id, name, creat
 KEEL_JSON_FIELDS(controller::StoreRecord, heartbeat, grant_revision, is_inventoried, shard_index,
                  first_generation, is_returning, is_draining);
 KEEL_JSON_FIELDS(controller::NodeRecord, name, failure_domain, state, instance_id, heartbeat_number,
-                 start_revision, stores, former_stores, offline_shards, expected_store_count);
+                 start_revision, stores, former_stores, offline_shards, expected_store_count,
+                 effect_revision);
 KEEL_JSON_FIELDS(controller::SpaceRelease, store_id, bytes, revision);
 KEEL_JSON_FIELDS(controller::DeletionsRecord, create_request_ids, releases);
 KEEL_JSON_FIELDS(controller::TenantRecord, quota, request_ids);
 KEEL_JSON_FIELDS(controller::TokenRecord, info, is_revoked);
 KEEL_JSON_FIELDS(controller::ClusterKeyRecord, current_id);
-KEEL_JSON_FIELDS(controller::RestoreRecord, base_revision, phase, backup_revision);
+KEEL_JSON_FIELDS(controller::RestoreRecord, base_revision, phase, backup_revision,
+                 complete_revision, drains);
 KEEL_JSON_FIELDS(controller::OrphanRecord, store_id, entry);
 KEEL_JSON_FIELDS(controller::LeaderRecord, name);
 KEEL_JSON_FIELDS(controller::AdmissionRecord, recovery, claim_id);
@@ -122,6 +126,7 @@ Record decode_value(std::string_view key, const std::string& value) {
   if (key.starts_with(kTokenKeyPrefix)) return decode_envelope<TokenRecord>(value);
   if (key == kClusterKeyKey) return decode_envelope<ClusterKeyRecord>(value);
   if (key.starts_with(kOrphanKeyPrefix)) return decode_envelope<OrphanRecord>(value);
+  if (key.starts_with(kLoggedVolumeKeyPrefix)) return decode_envelope<LoggedVolumeRecord>(value);
   if (key == kRestoreKey) return decode_envelope<RestoreRecord>(value);
   if (key == kLeaderKey) return decode_envelope<LeaderRecord>(value);
   if (key == kAdmissionKey) return decode_envelope<AdmissionRecord>(value);

@@ -14,6 +14,7 @@
 #include "control_plane/controller/logic/repair/nodes.h"
 #include "control_plane/controller/logic/repair/recovery.h"
 #include "control_plane/controller/logic/repair/salvage.h"
+#include "control_plane/controller/logic/restore/restore.h"
 #include "control_plane/controller/logic/volumes/volume_update.h"
 #include "control_plane/controller/logic/volumes/volumes.h"
 #include "keel/status.h"
@@ -42,7 +43,11 @@ std::vector<Route> Api::get_routes() {
     return [this, read](const ApiRequest& request) { return execute_request(request, {}, read); };
   };
   return {
-      {kGet, kTiersPath, [this](const ApiRequest&) { return encode_json(policy_.tiers); },
+      {kGet, kTiersPath,
+       [this](const ApiRequest& request) {
+         check_token(database_, request);
+         return encode_json(policy_.tiers);
+       },
        kExemptCost, get_all_roles()},
       {kPost, kVolumesPath, std::bind_front(&Api::create_volume, this), kDefaultCost, owners},
       {kGet, kVolumePath, std::bind_front(&Api::show_volume, this), kDefaultCost, owners_and_hosts},
@@ -79,7 +84,12 @@ std::string Api::create_volume(const ApiRequest& request) {
   Creation creation{decode_identified_request<api::CreateVolumeRequest>(request), request.tenant};
   if (creation.request.host_name)
     authorize_request({.path = "a creation with host_name"}, request.token, request.query);
-  creation.check_access = [&](const Context& context) { return scope_context(context, request); };
+  creation.check_access = [&](const Context& context) {
+    const Context scoped = scope_context(context, request);
+    if (const std::string evidence = database_.describe_loss_evidence(); !evidence.empty())
+      throw Error(StatusCode::kConflict, evidence);
+    return scoped;
+  };
   // Apart from the backup, only etcd has the volume's key.
   database_.get_backup().check_writable();
   creations_.submit_input({&creation});
@@ -180,6 +190,7 @@ std::string Api::report_leases(const ApiRequest& request) {
       request, [&](const Context& context) { return plan_reports(context, reports); },
       [&](const Context& context) {
         activity_.record_reports(context, reports);
+        database_.get_loss_detector().inspect_reports(context.state, reports);
         std::vector<api::LeaseUpdate> updates;
         updates.reserve(reports.size());
         for (const api::HolderReport& report : reports) {
@@ -265,24 +276,46 @@ std::string Api::update_recovery_settings(const ApiRequest& request) {
 }
 
 std::string Api::record_heartbeat(const ApiRequest& request) {
-  const auto heartbeat = decode_json<api::Heartbeat>(request.body);
+  auto heartbeat = decode_json<api::Heartbeat>(request.body);
   if (const auto& node_name = request.token.node_name;
       node_name && node_name != heartbeat.node_name) {
     throw Error(StatusCode::kPermissionDenied,
                 fmt::format("token \"{}\" is limited to node \"{}\"; use this node's own token",
                             request.token.name, *node_name));
   }
+  try {
+    return exchange_heartbeat(request, heartbeat);
+  } catch (const Error& error) {
+    // Only an up-to-date cache refuses a node.
+    if (error.get_code() == StatusCode::kConflict) {
+      database_.read_cached_state([&](const ClusterState& state) {
+        database_.get_loss_detector().inspect_heartbeat(state, heartbeat);
+      });
+    }
+    throw;
+  }
+}
+
+std::string Api::exchange_heartbeat(const ApiRequest& request, api::Heartbeat& heartbeat) {
   return execute_request(
-      request, [&](const Context& context) { return plan_heartbeat(context, heartbeat); },
+      request,
+      [&](const Context& context) {
+        // Only the lost database could have told whether a blank shard is a new one.
+        if (!database_.describe_loss_evidence().empty()) heartbeat.has_had_store = true;
+        return plan_heartbeat(context, heartbeat);
+      },
       [&](const Context& context) {
         usage_queue_.add_heartbeat(context, heartbeat);
-        return build_heartbeat_reply(context, heartbeat);
+        api::HeartbeatReply reply = build_heartbeat_reply(context, heartbeat);
+        reply.effect_revision = select_effect_revision(
+            context.state, heartbeat, database_.get_effect_log().get_confirmed_revision());
+        return reply;
       },
       &Database::execute_write);
 }
 
-// The audit does not use the database, so it is fast, and works while etcd is down.
 std::string Api::audit_usage(const ApiRequest& request) {
+  check_token(database_, request);
   const auto report = decode_json<qos::UsageReport>(request.body);
   const std::lock_guard lock(auditor_mutex_);
   return api::encode_json(auditor_.audit_report(report, BootClock::now()));

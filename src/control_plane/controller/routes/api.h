@@ -43,6 +43,7 @@ class Api : RequestExecutor {
   std::string show_cluster_activity(const ApiRequest& request);
   std::string update_recovery_settings(const ApiRequest& request);
   std::string record_heartbeat(const ApiRequest& request);
+  std::string exchange_heartbeat(const ApiRequest& request, api::Heartbeat& heartbeat);
   std::string audit_usage(const ApiRequest& request);
   void record_confinement(VolumeId volume_id, LeaseEpoch lease_epoch);
   std::string change_node_state(api::NodeState state, const ApiRequest& request);

@@ -5,12 +5,16 @@
 
 #include "control_plane/api/openapi.h"
 #include "control_plane/api/protocol.h"
+#include "control_plane/controller/server/request_executor.h"
 
 namespace keel::controller {
 namespace {
 
-auto make_constant_handler(std::string body) {
-  return [body = std::move(body)](const ApiRequest&) { return body; };
+auto make_constant_handler(Database& database, std::string body) {
+  return [&database, body = std::move(body)](const ApiRequest& request) {
+    check_token(database, request);
+    return body;
+  };
 }
 
 std::string format_route_list(const std::vector<Route>& routes) {
@@ -23,12 +27,12 @@ std::string format_route_list(const std::vector<Route>& routes) {
 
 }  // namespace
 
-std::vector<Route> add_description_routes(std::vector<Route> routes) {
+std::vector<Route> add_description_routes(Database& database, std::vector<Route> routes) {
   routes.push_back({Route::Method::kGet, api::kOpenApiPath,
-                    make_constant_handler(api::format_openapi_document()), kDefaultCost,
+                    make_constant_handler(database, api::format_openapi_document()), kDefaultCost,
                     get_all_roles()});
   routes.push_back({Route::Method::kGet, api::kRoutesPath, {}, kDefaultCost, get_all_roles()});
-  routes.back().handle_request = make_constant_handler(format_route_list(routes));
+  routes.back().handle_request = make_constant_handler(database, format_route_list(routes));
   return routes;
 }
 

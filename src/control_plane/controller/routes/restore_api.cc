@@ -21,6 +21,8 @@ std::vector<Route> RestoreApi::add_routes(std::vector<Route> routes) {
          return execute_plan(request, [&](const Context& context) {
            if (get_parameter(request, "without_offline_shards") != "true")
              check_offline_shards(context.state);
+           if (get_parameter(request, "allow_incomplete_logs") != "true")
+             check_log_end(context.state);
            return plan_restore_confirmation(context);
          });
        }});

@@ -19,6 +19,10 @@ Context scope_context(const Context& context, const ApiRequest& request) {
   return scoped;
 }
 
+void check_token(Database& database, const ApiRequest& request) {
+  database.read_recent_state([&](const Context& context) { scope_context(context, request); });
+}
+
 std::string RequestExecutor::execute_plan(const ApiRequest& request, const Database::Planner& plan,
                                           const Database::Reader& read, Execution execution) {
   (database_.*execution)(

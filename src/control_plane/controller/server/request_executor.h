@@ -19,6 +19,10 @@ Request decode_identified_request(const ApiRequest& request) {
 // it.
 Context scope_context(const Context& context, const ApiRequest& request);
 
+// A route that reads no record must call this, because the cache that authenticated the request may
+// be of any age. Throws Error as scope_context does, and with kUnavailable without etcd.
+void check_token(Database& database, const ApiRequest& request);
+
 // The base of classes that serve routes. It runs their plans and replies with scope_context.
 class RequestExecutor {
  protected:

@@ -108,6 +108,18 @@ std::optional<VolumeRecord> plan_suspension(VolumeRecord volume, const wire::Lea
   return volume;
 }
 
+// The members know a later attachment than the record.
+void adopt_attachment(VolumeRecord& volume, LeaseEpoch attach_epoch) {
+  LeaseRecord& lease = volume.lease;
+  const std::optional<wire::StandbyInfo> standby = std::exchange(lease.restored_standby, {});
+  const bool is_handover = standby && standby->attach_epoch == attach_epoch;
+  if (is_handover)
+    lease.restored_standby = {lease.attach_epoch, !standby->is_source, lease.former_holder};
+  lease.former_holder = is_handover ? standby->holder : kUnknownHolder;
+  lease.attach_epoch = attach_epoch;
+  lease.has_attachment_ended = volume.is_predecessor();
+}
+
 }  // namespace
 
 bool is_active_attachment(const LeaseRecord& lease, std::optional<LeaseEpoch> attach_epoch) {
@@ -180,23 +192,16 @@ void revoke_attachment(VolumeRecord& volume) {
 
 void restore_attachment(VolumeRecord& volume, LeaseEpoch attach_epoch) {
   LeaseRecord& lease = volume.lease;
-  const bool is_claimed = volume.provenance == Provenance::kClaim;
   lease.restored_standby = get_standby_info(lease);
-  const std::optional<StandbyRecord> standby = std::exchange(lease.standby, std::nullopt);
-  const LeaseEpoch previous_epoch = std::exchange(lease.attach_epoch, attach_epoch);
-  if (previous_epoch == attach_epoch) {
-    // The backup's holder may have detached since. It may also be down, so it can still resume. A
-    // standby then waits for its release, which needs the name.
-    if (!is_claimed && !standby) lease.former_holder.clear();
-    return;
-  }
-  lease.has_attachment_ended = volume.is_predecessor();
-  std::string previous_holder = std::exchange(lease.former_holder, {});
-  lease.restored_standby.reset();
-  if (!standby || standby->attach_epoch != attach_epoch) return;
-  // The lease has been handed over since the backup.
-  lease.former_holder = standby->holder;
-  lease.restored_standby = {previous_epoch, !standby->is_source, std::move(previous_holder)};
+  lease.standby.reset();
+  if (attach_epoch != lease.attach_epoch) adopt_attachment(volume, attach_epoch);
+  if (!lease.replay) return;
+  const auto is_detached = [&](LeaseEpoch epoch) {
+    return std::ranges::count(lease.replay->detached_epochs, epoch) > 0;
+  };
+  if (lease.restored_standby && is_detached(lease.restored_standby->attach_epoch))
+    lease.restored_standby.reset();
+  lease.has_attachment_ended |= !lease.restored_standby && is_detached(attach_epoch);
 }
 
 void remove_standby(VolumeRecord& volume) {

@@ -11,6 +11,10 @@
 
 namespace keel::controller {
 
+// The holder of an attachment that a restore has found on the members, but in no backup, log or
+// claim. Its host may only be down.
+inline constexpr char kUnknownHolder[] = "unknown-after-restore";
+
 // Returns whether the attachment has the lease, or gets it on request.
 bool is_active_attachment(const LeaseRecord& lease, std::optional<LeaseEpoch> attach_epoch);
 bool is_standby_attachment(const LeaseRecord& lease, std::optional<LeaseEpoch> attach_epoch);
@@ -27,7 +31,7 @@ void end_attachment(VolumeRecord& volume, bool is_releasable);
 // The same for a holder that may still be running, which the next lease fences.
 void revoke_attachment(VolumeRecord& volume);
 // Makes the attachment that a restore has found on the members the active one. The lease must have
-// ended, unless it is that attachment's.
+// ended, unless it is that attachment's. Without a logged detach, the volume stays attached.
 void restore_attachment(VolumeRecord& volume, LeaseEpoch attach_epoch);
 void remove_standby(VolumeRecord& volume);
 

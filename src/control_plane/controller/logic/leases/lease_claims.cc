@@ -7,6 +7,7 @@
 #include "control_plane/controller/logic/access/assignments.h"
 #include "control_plane/controller/logic/access/volume_keys.h"
 #include "control_plane/controller/logic/leases/leases.h"
+#include "control_plane/controller/logic/restore/logged_volumes.h"
 #include "control_plane/controller/logic/volumes/volume_settings.h"
 #include "keel/status.h"
 
@@ -74,7 +75,6 @@ VolumeRecord build_volume(const Context& context, const wire::Lease& claim) {
 // A grant does not name its tier, but tiers differ in their budgets. While an increase waits for
 // moves, it has the previous reservation, which is no override.
 void copy_settings(const Policy& policy, const wire::StripeGrant& grant, VolumeRecord& volume) {
-  volume.size_bytes = std::max(volume.size_bytes, grant.volume_size_bytes);
   const auto tier = std::ranges::find(policy.tiers, grant.p99_budget_us, &api::Tier::p99_budget_us);
   const bool has_new_tier =
       volume.tier.p99_budget_us != grant.p99_budget_us && tier != policy.tiers.end();
@@ -114,21 +114,27 @@ std::optional<Candidate> find_requested_swap(const wire::LeaseReport& report,
 VolumeRecord apply_claim(const Context& context, const api::HolderReport& report,
                          VolumeRecord volume) {
   const wire::Lease& claim = *report.claim;
+  const wire::StripeGrant& first_grant = claim.stripes.front();
+  // The holder may not have received the last logged change of the rates or the standby.
+  const bool precedes_effect = volume.lease.replay && first_grant.capability.issued_revision <
+                                                          volume.lease.replay->effect_revision;
+  const auto standby = precedes_effect ? volume.lease.restored_standby : first_grant.standby;
   volume.provenance = Provenance::kClaim;
   volume.lease = {.epoch = claim.lease_epoch,
                   .holder_kind = HolderKind::kClient,
                   .holder = claim.holder,
                   .is_takeover = true,
-                  .attach_epoch = claim.stripes.front().attach_epoch.value_or(claim.lease_epoch),
+                  .attach_epoch = first_grant.attach_epoch.value_or(claim.lease_epoch),
                   .epoch_floor = volume.lease.epoch_floor,
-                  .claimed_snapshot_id = claim.stripes.front().last_snapshot_id,
-                  .restored_standby = claim.stripes.front().standby};
+                  .claimed_snapshot_id = first_grant.last_snapshot_id,
+                  .restored_standby = standby};
   // A holder that has not taken over could not tell a rolled-back member from a current one.
   if (claim.is_takeover) end_lease(volume, /*is_releasable=*/false);
   // The signed grants prove an assignment that the backup may lack.
   if (context.host_name && claim.tenant == volume.tenant)
     set_assignment(volume, *context.host_name, /*is_assigned=*/true);
-  copy_settings(context.policy, claim.stripes.front(), volume);
+  volume.size_bytes = std::max(volume.size_bytes, first_grant.volume_size_bytes);
+  if (!precedes_effect) copy_settings(context.policy, first_grant, volume);
   volume.stripes.resize(claim.stripes.size());
   for (const wire::StripeGrant& grant : claim.stripes) {
     StripeRecord& stripe = volume.stripes[grant.capability.stripe_index];
@@ -143,13 +149,30 @@ VolumeRecord apply_claim(const Context& context, const api::HolderReport& report
   return volume;
 }
 
+// Builds the record of a volume that the backup lacks.
+VolumeRecord recover_volume(const Context& context, const api::HolderReport& report) {
+  const wire::Lease& claim = *report.claim;
+  VolumeRecord volume = build_volume(context, claim);
+  const auto& logged_volumes = context.state.get_logged_volumes();
+  const auto entry = logged_volumes.find(get_logged_volume_key(claim.volume_id));
+  if (entry == logged_volumes.end()) return apply_claim(context, report, std::move(volume));
+  const LoggedVolumeRecord& logged = entry->second;
+  apply_logged_volume(logged, volume);
+  volume = apply_claim(context, report, std::move(volume));
+  if (claim.lease_epoch >= logged.lease_epoch) return volume;
+  // The claim of a former holder supplies the key and earlier members, as a backup does.
+  volume.provenance = Provenance::kBackup;
+  for (StripeRecord& stripe : volume.stripes) stripe.candidate.reset();
+  apply_logged_volume(logged, volume);
+  return volume;
+}
+
 Transaction plan_volume_recovery(const Context& context, const api::HolderReport& report) {
   const wire::Lease& claim = *report.claim;
   const ClusterState& state = context.state;
   // The restore record keeps it from arriving after the verification.
-  Transaction transaction{
-      state.make_write(apply_claim(context, report, build_volume(context, claim))),
-      state.make_write(kRestoreKey, state.get_restore())};
+  Transaction transaction{state.make_write(recover_volume(context, report)),
+                          state.make_write(kRestoreKey, state.get_restore())};
   if (!state.get_tenants().contains(claim.tenant))
     transaction.push_back(
         state.make_write(std::string{kTenantKeyPrefix} + claim.tenant, TenantRecord{}));

@@ -235,6 +235,7 @@ Transaction plan_attach(const Context& context, const api::AttachRequest& reques
                             "attach again",
                             volume.name));
   }
+  record_initial_generations(context.state, volume);
   start_attachment(volume, request);
   // A controller that cannot build the lease must not fence the current holder.
   context.cluster_keys->unwrap_key(volume.volume_key);

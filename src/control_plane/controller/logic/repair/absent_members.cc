@@ -14,7 +14,36 @@ const Member* find_awaited_member(const StripeRecord& stripe) {
   return member == stripe.members.end() ? nullptr : &*member;
 }
 
+// A store serves only with its recorded first_generation, and the takeover's report followed its
+// promises. So those are from stores that have been open since before the volume's first lease. If
+// neither has a write, none was acknowledged, whatever happens to the stores afterwards.
+bool is_provably_unwritten(const ClusterState& state, const StripeRecord& stripe,
+                           const Member& awaited) {
+  if (!stripe.initial_generations ||
+      stripe.awaited_member.value().last_sequence != stripe.origin_sequence)
+    return false;
+  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+    const Member& member = stripe.members[slot];
+    const StoreEntry& store = state.get_store(member.store_id);
+    const bool has_stayed_open =
+        store.record.first_generation == (*stripe.initial_generations)[slot];
+    if (&member != &awaited && (!store.is_current || member.is_lost || !has_stayed_open))
+      return false;
+  }
+  return true;
+}
+
 }  // namespace
+
+void record_initial_generations(const ClusterState& state, VolumeRecord& volume) {
+  if (volume.lease.get_last_epoch() != LeaseEpoch{} || volume.is_reader) return;
+  for (StripeRecord& stripe : volume.stripes) {
+    std::ranges::transform(stripe.members, stripe.initial_generations.emplace().begin(),
+                           [&](const Member& member) {
+                             return state.get_store(member.store_id).record.first_generation;
+                           });
+  }
+}
 
 void apply_absences(const wire::StripeReport& report, StripeRecord& stripe) {
   stripe.awaited_member = report.awaited_member;
@@ -45,7 +74,8 @@ std::optional<StripeRecord> abandon_awaited_member(const Context& context,
   // A maintenance prevents a rebuild, but must not block I/O for ever.
   const Duration silence =
       context.get_observed_time(context.state.get_store(member->store_id).heartbeat_time);
-  if (!member->is_given_up && !member->is_lost && silence < context.policy.replacement_timeout) {
+  if (!member->is_given_up && !member->is_lost && silence < context.policy.replacement_timeout &&
+      !is_provably_unwritten(context.state, stripe, *member)) {
     return std::nullopt;
   }
   StripeRecord changed = stripe;

@@ -8,6 +8,10 @@
 
 namespace keel::controller {
 
+// A new member looks to a holder like one that its store has lost. The controller can tell them
+// apart for as long as the store stays open. Call this before a lease starts.
+void record_initial_generations(const ClusterState& state, VolumeRecord& volume);
+
 // Records the member that the holder waits for, and forgets the absences that have ended.
 void apply_absences(const wire::StripeReport& report, StripeRecord& stripe);
 
@@ -15,7 +19,8 @@ void apply_absences(const wire::StripeReport& report, StripeRecord& stripe);
 std::optional<std::string> describe_takeover_wait(const Context& context,
                                                   const StripeRecord& stripe);
 
-// Returns the changed stripe, if its takeover waits for a member that will not return.
+// Returns the changed stripe, if its takeover waits for a member that will not return, or that
+// it does not need.
 std::optional<StripeRecord> abandon_awaited_member(const Context& context,
                                                    const StripeRecord& stripe);
 

@@ -421,7 +421,8 @@ Transaction plan_heartbeat(const Context& context, const Heartbeat& heartbeat) {
                     .failure_domain = get_failure_domain(heartbeat),
                     .instance_id = heartbeat.instance_id,
                     .heartbeat_number = heartbeat.heartbeat_number,
-                    .stores = build_store_records(state, heartbeat)};
+                    .stores = build_store_records(state, heartbeat),
+                    .effect_revision = heartbeat.effect_revision.value_or(Revision{})};
 
   Transaction transaction;
   if (const NodeEntry* node = state.find_node(record.name)) {

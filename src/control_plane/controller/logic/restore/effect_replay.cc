@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "control_plane/controller/logic/leases/leases.h"
+#include "control_plane/controller/logic/restore/logged_volumes.h"
 
 namespace keel::controller {
 namespace {
@@ -28,6 +28,8 @@ bool restates_older_backup(const Effects& effects, Revision backup_revision) {
   return effects.base_revision > backup_revision && effects.backup_revision < backup_revision;
 }
 
+Revision get_revision(const VolumeEffect& effect) { return effect.state.revision; }
+
 bool is_predecessor(const VolumeEffect& effect) {
   return effect.record && effect.record->is_predecessor();
 }
@@ -35,23 +37,24 @@ bool is_predecessor(const VolumeEffect& effect) {
 // Returns the last effect of each volume, the oldest first.
 std::vector<VolumeEffect> list_last_effects(std::vector<VolumeEffect> effects,
                                             std::vector<std::string>& problems) {
-  std::ranges::stable_sort(effects, {}, &VolumeEffect::revision);
+  std::ranges::stable_sort(effects, {}, get_revision);
   std::map<VolumeId, VolumeEffect> last_effects;
   for (VolumeEffect& effect : effects) {
-    VolumeEffect& last = last_effects[effect.volume_id];
+    VolumeEffect& last = last_effects[effect.state.volume_id];
     if (is_predecessor(last) && !is_predecessor(effect) && !effect.is_deleted) {
       problems.push_back(
           fmt::format("an earlier restore has undone a rollback of the volume with volume_id={}, "
                       "which only logs from before that restore would repeat",
-                      api::format_volume_id(effect.volume_id)));
+                      api::format_volume_id(effect.state.volume_id)));
     }
     // An earlier restore may have lacked a resize, and data may lie beyond its size.
-    effect.granted_size_bytes = std::max(effect.granted_size_bytes, last.granted_size_bytes);
+    std::uint64_t& granted_bytes = effect.state.granted_allocation.size_bytes;
+    granted_bytes = std::max(granted_bytes, last.state.granted_allocation.size_bytes);
     last = std::move(effect);
   }
   effects.clear();
   for (auto& [volume_id, effect] : last_effects) effects.push_back(std::move(effect));
-  std::ranges::stable_sort(effects, {}, &VolumeEffect::revision);
+  std::ranges::stable_sort(effects, {}, get_revision);
   return effects;
 }
 
@@ -61,27 +64,14 @@ void add_rolled_back_volumes(const std::vector<VolumeEffect>& effects, RestoredR
   for (const VolumeEffect& effect : effects) {
     if (effect.is_deleted) continue;
     if (is_predecessor(effect)) {
-      records.add_volume(*effect.record, effect.revision);
+      records.add_volume(*effect.record, effect.state.revision);
     } else {
-      current_effects[effect.record ? effect.record->get_lineage_id() : effect.volume_id] = &effect;
+      current_effects[effect.record ? effect.record->get_lineage_id() : effect.state.volume_id] =
+          &effect;
     }
   }
   for (const auto& [lineage_id, effect] : current_effects)
-    if (effect->record) records.add_volume(*effect->record, effect->revision);
-}
-
-void apply_state(const VolumeEffect& effect, VolumeRecord& volume) {
-  volume.size_bytes = std::max(
-      {volume.get_granted_allocation().size_bytes, effect.granted_size_bytes, effect.size_bytes});
-  if (!volume.is_predecessor()) volume.host_names = effect.host_names;
-  LeaseRecord& lease = volume.lease;
-  if (std::pair{effect.lease_epoch, effect.has_attachment_ended} <=
-      std::pair{lease.epoch, lease.has_attachment_ended})
-    return;
-  end_lease(volume, /*is_releasable=*/false);
-  lease.epoch = effect.lease_epoch;
-  lease.attach_epoch = effect.attach_epoch;
-  lease.has_attachment_ended = effect.has_attachment_ended;
+    if (effect->record) records.add_volume(*effect->record, effect->state.revision);
 }
 
 }  // namespace
@@ -99,25 +89,24 @@ EffectReplayResult replay_effects(std::vector<Effects> log, RestoredRecords& rec
       continue;
     for (const auto& [store_id, generation] : effects.generations)
       generations[store_id] = generation;
-    for (const DrainEffect& drain : effects.drains)
-      records.set_drains(drain.node_name, drain.is_draining, drain.draining_store_ids);
+    for (const DrainEffect& drain : effects.drains) records.set_drains(drain);
     if (effects.cluster_key_id) records.set_cluster_key(*effects.cluster_key_id);
     for (VolumeEffect& effect : effects.volumes)
-      if (effect.revision > backup_revision) volume_effects.push_back(std::move(effect));
+      if (effect.state.revision > backup_revision) volume_effects.push_back(std::move(effect));
   }
 
   records.raise_generations(generations);
   volume_effects = list_last_effects(std::move(volume_effects), result.problems);
   add_rolled_back_volumes(volume_effects, records);
   for (const VolumeEffect& effect : volume_effects) {
-    VolumeRecord* volume = records.find_volume(effect.volume_id, effect.tenant);
+    VolumeRecord* volume = records.find_volume(effect.state.volume_id, effect.state.tenant);
     if (volume == nullptr) {
-      if (!effect.host_names.empty())
-        result.omitted_host_names[effect.volume_id] = effect.host_names;
+      // Only a holder's claim can recover the volume.
+      if (effect.state.lease_epoch != LeaseEpoch{}) records.add_logged_volume(effect.state);
     } else if (!effect.is_deleted) {
-      apply_state(effect, *volume);
+      apply_logged_volume(effect.state, *volume);
     } else if (volume->is_predecessor()) {
-      records.remove_predecessor(effect.volume_id);
+      records.remove_predecessor(effect.state.volume_id);
     }
   }
   return result;

@@ -10,8 +10,6 @@ struct EffectReplayResult {
   Revision complete_revision{};
   // Why the records may lack a confirmed change.
   std::vector<std::string> problems;
-  // The logged assignments of volumes that the backup lacks. A claim restores only its own host's.
-  std::map<VolumeId, std::vector<std::string>> omitted_host_names{};
 };
 
 // Applies the effects that follow the backup. `log` may join the logs of several controllers, in

@@ -1,5 +1,7 @@
 #include "control_plane/controller/logic/restore/effects.h"
 
+#include "control_plane/controller/logic/restore/logged_volumes.h"
+
 namespace keel::controller {
 namespace {
 
@@ -10,15 +12,7 @@ const VolumeRecord* find_tracked_volume(const Record& record) {
 }
 
 VolumeEffect make_effect(Revision revision, const VolumeRecord& volume) {
-  return {.revision = revision,
-          .volume_id = volume.volume_id,
-          .tenant = volume.tenant,
-          .size_bytes = volume.size_bytes,
-          .granted_size_bytes = volume.get_granted_allocation().size_bytes,
-          .host_names = volume.host_names,
-          .lease_epoch = volume.lease.epoch,
-          .attach_epoch = volume.lease.attach_epoch,
-          .has_attachment_ended = volume.lease.has_attachment_ended,
+  return {.state = make_logged_volume(volume, revision),
           .record = volume.lineage ? std::make_shared<VolumeRecord>(volume) : nullptr};
 }
 
@@ -26,14 +20,10 @@ bool describes_volume(const VolumeEffect& effect, const VolumeRecord& volume) {
   // A volume that becomes a predecessor gets another name.
   const bool has_same_role =
       effect.record ? effect.record->name == volume.name : !volume.lineage.has_value();
-  // Unlike a holder that has detached, one that was released may still claim its lease.
-  const LeaseRecord& lease = volume.lease;
-  const bool has_new_release =
-      lease.has_attachment_ended && lease.needs_fencing() &&
-      !(effect.has_attachment_ended && effect.attach_epoch == lease.attach_epoch);
-  return has_same_role && !has_new_release && effect.size_bytes == volume.size_bytes &&
-         effect.granted_size_bytes == volume.get_granted_allocation().size_bytes &&
-         effect.host_names == volume.host_names;
+  // A lease that continues the attachment, such as a repair's, is no effect.
+  LoggedVolumeRecord state = make_logged_volume(volume, effect.state.revision);
+  state.lease_epoch = effect.state.lease_epoch;
+  return has_same_role && state == effect.state;
 }
 
 DrainEffect make_effect(const NodeRecord& node) {
@@ -89,7 +79,7 @@ std::vector<VolumeEffect> EffectTracker::apply_volume_writes(const Transaction& 
   std::map<VolumeId, VolumeEffect> replaced;
   for (const Write& write : writes)
     if (auto entry = volumes_.extract(write.key))
-      replaced.emplace(entry.mapped().volume_id, std::move(entry.mapped()));
+      replaced.emplace(entry.mapped().state.volume_id, std::move(entry.mapped()));
 
   std::vector<VolumeEffect> effects;
   for (const Write& write : writes) {
@@ -106,10 +96,9 @@ std::vector<VolumeEffect> EffectTracker::apply_volume_writes(const Transaction& 
   }
   for (const auto& [volume_id, effect] : replaced) {
     if (!effect.record) continue;
-    effects.push_back({.revision = revision_,
-                       .volume_id = volume_id,
-                       .tenant = effect.tenant,
-                       .is_deleted = true});
+    effects.push_back(
+        {.state = {.volume_id = volume_id, .tenant = effect.state.tenant, .revision = revision_},
+         .is_deleted = true});
   }
   return effects;
 }

@@ -7,24 +7,14 @@
 #include "control_plane/controller/logic/state/records.h"
 
 // Effects are the committed changes that nodes cannot report after a restore, and whose loss would
-// be unsafe: revocations, key rotations, drains, and the sizes, hosts, releases and rollbacks of
-// volumes. Each states a result and not a request. See
+// be unsafe: revocations, key rotations, drains, and the sizes, rates, hosts, attachments and
+// rollbacks of volumes. Each states a result and not a request. See
 // journal/bug-replayed-rollback-replaces-other-volume.md.
 
 namespace keel::controller {
 
-// The state of a volume at `revision`.
 struct VolumeEffect {
-  Revision revision{};
-  VolumeId volume_id{};
-  std::string tenant;
-  std::uint64_t size_bytes = 0;
-  std::uint64_t granted_size_bytes = 0;  // Below size_bytes while an increase is pending.
-  std::vector<std::string> host_names;
-  // These exclude the claims of former holders, which would bring their assignments back.
-  LeaseEpoch lease_epoch{};
-  LeaseEpoch attach_epoch{};
-  bool has_attachment_ended = false;
+  LoggedVolumeRecord state;
   bool is_deleted = false;
   // Only the records of a rolled-back volume are kept whole, because a backup may lack them.
   std::shared_ptr<const VolumeRecord> record;
@@ -34,15 +24,6 @@ struct VolumeEffect {
 struct StoreGeneration {
   StoreId store_id{};
   std::uint64_t generation = 0;
-};
-
-// What is being drained of one node.
-struct DrainEffect {
-  std::string node_name;
-  bool is_draining = false;
-  std::vector<StoreId> draining_store_ids;
-
-  bool operator==(const DrainEffect&) const = default;
 };
 
 // The effects after previous_revision and up to `revision`.

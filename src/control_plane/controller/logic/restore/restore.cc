@@ -45,7 +45,28 @@ std::vector<std::string> list_unreported_nodes(const ClusterState& state) {
 Transaction plan_phase(const ClusterState& state, RestorePhase phase) {
   RestoreRecord restore = state.get_restore();
   restore.phase = phase;
+  if (phase == RestorePhase::kFinished) restore.drains.clear();
   return {state.make_write(kRestoreKey, restore)};
+}
+
+// Nodes and stores that the backup lacks have registered as active.
+Transaction plan_next_drain(const ClusterState& state) {
+  for (const DrainEffect& drain : state.get_restore().drains) {
+    const NodeEntry* node = state.find_node(drain.node_name);
+    if (node == nullptr || node->record.state == NodeState::kRemoved) continue;
+    if (NodeRecord record = node->record; apply_drain(drain, record))
+      return {state.make_write(std::move(record))};
+  }
+  return {};
+}
+
+Transaction plan_key_deletions(const ClusterState& state, const auto& records_by_key) {
+  Transaction transaction;
+  for (const auto& [key, record] : records_by_key) {
+    transaction.push_back(state.make_write(key, std::monostate{}));
+    if (transaction.size() == kWriteCountMax) break;
+  }
+  return transaction;
 }
 
 }  // namespace
@@ -62,6 +83,19 @@ Record prepare_restored_record(Record record, Revision backup_revision) {
     return std::monostate{};
   }
   return record;
+}
+
+bool apply_drain(const DrainEffect& drain, NodeRecord& node) {
+  const NodeState node_state = drain.is_draining ? NodeState::kDraining : NodeState::kActive;
+  bool has_changed = std::exchange(node.state, node_state) != node_state;
+  for (auto* stores : {&node.stores, &node.former_stores}) {
+    for (StoreRecord& store : *stores) {
+      const bool is_draining =
+          std::ranges::count(drain.draining_store_ids, store.heartbeat.store_id) > 0;
+      has_changed |= std::exchange(store.is_draining, is_draining) != is_draining;
+    }
+  }
+  return has_changed;
 }
 
 void check_not_restoring(const ClusterState& state) {
@@ -143,6 +177,31 @@ void check_offline_shards(const ClusterState& state) {
   }
 }
 
+std::optional<Revision> select_effect_revision(const ClusterState& state,
+                                               const api::Heartbeat& heartbeat,
+                                               Revision confirmed_revision) {
+  // A database that may have replaced a lost one must not erase what the node knows of that one.
+  if (confirmed_revision == Revision{} || !state.has_volume_history()) return std::nullopt;
+  // A revision that this database has not reached comes from the node's previous cluster.
+  const Revision known_revision = heartbeat.effect_revision.value_or(Revision{});
+  return known_revision > state.get_revision() ? confirmed_revision
+                                               : std::max(known_revision, confirmed_revision);
+}
+
+void check_log_end(const ClusterState& state) {
+  const RestoreRecord& restore = state.get_restore();
+  if (restore.phase != RestorePhase::kCollecting || !restore.complete_revision) return;
+  for (const auto& [name, node] : state.get_nodes()) {
+    if (node.record.effect_revision <= *restore.complete_revision) continue;
+    throw Error(StatusCode::kConflict,
+                fmt::format("node \"{}\" knows of a change at revision {}, but the backup and the "
+                            "audit logs end at revision {}; restore again with --force and a newer "
+                            "backup or newer logs, or accept the loss with --allow-incomplete-logs",
+                            name, to_integer(node.record.effect_revision),
+                            to_integer(*restore.complete_revision)));
+  }
+}
+
 Transaction plan_restore_confirmation(const Context& context) {
   if (context.state.get_restore().phase != RestorePhase::kCollecting) return {};
   const std::vector<std::string> names = list_unreported_nodes(context.state);
@@ -166,6 +225,8 @@ Transaction plan_restore_step(const Context& context) {
       break;
     std::ranges::move(writes, std::back_inserter(transaction));
   }
+  if (transaction.empty()) transaction = plan_next_drain(state);
+  if (transaction.empty()) transaction = plan_key_deletions(state, state.get_logged_volumes());
   return transaction.empty() ? plan_phase(state, RestorePhase::kFinished) : transaction;
 }
 
@@ -179,12 +240,7 @@ Transaction plan_orphan_deletion(const Context& context) {
                     "data; wait for its rebuild, or delete the volume",
                     state.find_volume(missing->members.begin()->second.volume_id)->name));
   }
-  Transaction transaction;
-  for (const auto& [key, record] : state.get_orphans().get_records()) {
-    transaction.push_back(state.make_write(key, std::monostate{}));
-    if (transaction.size() == kWriteCountMax) break;
-  }
-  return state.add_releases(std::move(transaction));
+  return state.add_releases(plan_key_deletions(state, state.get_orphans().get_records()));
 }
 
 api::RestoreStatus describe_restore(const ClusterState& state) {

@@ -14,6 +14,9 @@ namespace keel::controller {
 // Returns what a restore writes for a record of a backup, or std::monostate to omit it.
 Record prepare_restored_record(Record record, Revision backup_revision);
 
+// Gives the node and its stores the logged state. Returns whether that has changed the record.
+bool apply_drain(const DrainEffect& drain, NodeRecord& node);
+
 // Throws Error with kUnavailable during a restore.
 void check_not_restoring(const ClusterState& state);
 
@@ -34,6 +37,13 @@ Transaction plan_inventories(const ClusterState& state, const api::Heartbeat& he
 // Throws Error with kConflict if only the confirmation is missing, and an offline shard may have a
 // member that a volume needs.
 void check_offline_shards(const ClusterState& state);
+// Returns HeartbeatReply::effect_revision, given the last one that this controller has confirmed.
+std::optional<Revision> select_effect_revision(const ClusterState& state,
+                                               const api::Heartbeat& heartbeat,
+                                               Revision confirmed_revision);
+// Throws Error with kConflict if the confirmation is missing, and a node knows of an effect that
+// follows the end of the backup and the logs.
+void check_log_end(const ClusterState& state);
 // Starts the verification. Throws Error with kConflict while a node has not reported.
 Transaction plan_restore_confirmation(const Context& context);
 // The leader's next step while the state is_restoring.

@@ -82,15 +82,25 @@ void RestoredRecords::raise_generations(const std::map<StoreId, std::uint64_t>& 
   }
 }
 
-void RestoredRecords::set_drains(const std::string& node_name, bool is_draining,
-                                 std::span<const StoreId> draining_store_ids) {
-  const auto entry = records_.find(std::string{kNodeKeyPrefix} + node_name);
+void RestoredRecords::add_logged_volume(LoggedVolumeRecord volume) {
+  const std::string key = get_logged_volume_key(volume.volume_id);
+  records_[key] = std::move(volume);
+}
+
+void RestoredRecords::set_drains(const DrainEffect& drain) {
+  const auto entry = records_.find(std::string{kNodeKeyPrefix} + drain.node_name);
   auto* node = entry == records_.end() ? nullptr : std::get_if<NodeRecord>(&entry->second);
-  if (node == nullptr || node->state == api::NodeState::kRemoved) return;
-  node->state = is_draining ? api::NodeState::kDraining : api::NodeState::kActive;
-  for (auto* stores : {&node->stores, &node->former_stores})
-    for (StoreRecord& store : *stores)
-      store.is_draining = std::ranges::count(draining_store_ids, store.heartbeat.store_id) > 0;
+  if (node != nullptr && node->state == api::NodeState::kRemoved) return;
+  drains_[drain.node_name] = drain;
+  if (node != nullptr) apply_drain(drain, *node);
+}
+
+RestoreRecord RestoredRecords::make_restore_record() const {
+  RestoreRecord restore{.phase = api::RestorePhase::kCollecting,
+                        .backup_revision = backup_revision_};
+  for (const auto& [name, drain] : drains_)
+    if (drain != DrainEffect{name}) restore.drains.push_back(drain);
+  return restore;
 }
 
 void RestoredRecords::revoke_token(const security::Sha256& sha256) {

@@ -2,7 +2,6 @@
 
 #include <map>
 #include <set>
-#include <span>
 
 #include "control_plane/controller/logic/state/records.h"
 
@@ -31,14 +30,16 @@ class RestoredRecords {
   // Also removes its snapshots. Any members that nodes still have become orphans.
   void remove_predecessor(VolumeId volume_id);
   void raise_generations(const std::map<StoreId, std::uint64_t>& generations);
-  // Does nothing if the backup lacks the node, or has its removal.
-  void set_drains(const std::string& node_name, bool is_draining,
-                  std::span<const StoreId> draining_store_ids);
+  void add_logged_volume(LoggedVolumeRecord volume);
+  // Changes no node whose removal the backup has.
+  void set_drains(const DrainEffect& drain);
   void revoke_token(const security::Sha256& sha256);
   void set_cluster_key(security::ClusterKeyId id);
 
-  // Returns what the restore writes. If a rotation has begun, the current cluster key wraps all
-  // volume keys. Throws Error if `keys` lacks a key.
+  // Returns the record of the phase kCollecting, without its base_revision.
+  RestoreRecord make_restore_record() const;
+  // Returns the other records that the restore writes. If a rotation has begun, the current cluster
+  // key wraps all volume keys. Throws Error if `keys` lacks a key.
   Records finish_records(const security::ClusterKeys& keys) &&;
 
  private:
@@ -48,6 +49,7 @@ class RestoredRecords {
   std::map<VolumeId, VolumeId> current_ids_;      // By lineage_id.
   std::map<VolumeId, Revision> added_revisions_;  // The arguments of add_volume.
   std::set<VolumeId> backup_lineage_ids_;
+  std::map<std::string, DrainEffect> drains_;  // By node name.
 };
 
 }  // namespace keel::controller

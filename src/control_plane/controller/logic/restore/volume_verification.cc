@@ -261,6 +261,7 @@ bool verify_lease(const Context& context, VolumeRecord& volume) {
   if (!is_continued) end_lease(volume, /*is_releasable=*/false);
   restore_attachment(volume,
                      epoch > lease.epoch ? wire::get_attach_epoch(view_id) : lease.attach_epoch);
+  lease.replay.reset();
   lease.epoch = epoch;
   lease.epoch_floor =
       std::min(skip_untraced_values(context, lease.get_last_epoch()), kLeaseEpochMax);
@@ -296,6 +297,8 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
   // members have those writes, but a former member that looks equally current does not.
   const bool has_latest_claim =
       restored.provenance == Provenance::kClaim && volume.lease.epoch == restored.lease.epoch;
+  const LeaseEpoch membership_epoch =
+      restored.lease.replay ? restored.lease.replay->membership_epoch : restored.lease.epoch;
   std::vector<Orphans> stripe_members;
   std::deque<OrphanRecord> uncreated_members;
   for (StripeRecord& stripe : volume.stripes) {
@@ -307,7 +310,7 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
                   [&](const OrphanRecord* member) { return is_rolled_back(stripe, member); });
     resolve_swap(found, stripe);
     if (has_latest_claim) found = list_claimed_members(std::move(found), stripe);
-    const Orphans doubtful = list_possibly_discarded(found, stripe, restored.lease.epoch);
+    const Orphans doubtful = list_possibly_discarded(found, stripe, membership_epoch);
     stripe_members.push_back(is_claimed ? found : choose_members(state, found, doubtful));
   }
   // Without a replica of each stripe, no snapshot can be listed or taken. Nodes keep those above

@@ -356,6 +356,10 @@ void ClusterState::apply_record(const std::string& key, Revision revision, const
     cluster_key_ = *cluster_key;
   } else if (const auto* restore = std::get_if<RestoreRecord>(&record)) {
     restore_ = *restore;
+  } else if (const auto* logged = std::get_if<LoggedVolumeRecord>(&record)) {
+    logged_volumes_[key] = *logged;
+  } else if (key.starts_with(kLoggedVolumeKeyPrefix)) {
+    logged_volumes_.erase(key);
   } else if (const auto* orphan = std::get_if<OrphanRecord>(&record)) {
     orphans_.insert_record(key, *orphan);
     get_or_create_store(orphan->store_id).orphan_bytes += orphan->entry.allocated_bytes;

@@ -233,6 +233,10 @@ class ClusterState {
   bool precedes_restore(Revision revision) const { return revision < restore_.base_revision; }
   const std::set<VolumeId>& get_unverified_volume_ids() const { return unverified_volume_ids_; }
   const OrphanTable& get_orphans() const { return orphans_; }
+  // The keys are results of get_logged_volume_key.
+  const std::map<std::string, LoggedVolumeRecord>& get_logged_volumes() const {
+    return logged_volumes_;
+  }
 
   const std::optional<LeaderRecord>& get_leader() const { return leader_; }
   const AdmissionRecord& get_admission() const { return admission_; }
@@ -290,6 +294,7 @@ class ClusterState {
   RestoreRecord restore_;
   std::set<VolumeId> unverified_volume_ids_;
   OrphanTable orphans_;
+  std::map<std::string, LoggedVolumeRecord> logged_volumes_;
   std::optional<LeaderRecord> leader_;
   AdmissionRecord admission_;
 };

@@ -70,6 +70,8 @@ struct StripeRecord {
   // so its store keeps it until the holder stops asking for the swap, or its lease ends.
   std::optional<Candidate> replaced_member{};
   std::optional<MemberId> full_member_id{};  // See wire::StripeReport.
+  // By slot: the stores' first_generation before the volume's first lease. See absent_members.h.
+  std::optional<std::array<std::uint64_t, wire::kMemberCount>> initial_generations{};
 
   bool has_destination() const {
     return std::ranges::any_of(members,
@@ -92,6 +94,7 @@ struct StripeRecord {
   // Must follow every swap, and every change of `candidate`.
   void raise_membership_version() {
     ++membership_version;
+    initial_generations.reset();
     grant_revision = kCommitRevision;
   }
 };
@@ -113,6 +116,14 @@ struct StandbyRecord {
   bool is_source = false;  // A source takes the lease back from a destination that stops reporting.
   LeaseEpoch last_lease_epoch{};
   bool has_requests = false;
+};
+
+// What the audit logs have added to a volume's record. It lasts until the verification.
+struct ReplayRecord {
+  // The lease's epoch before the replay, under which the stripes had their recorded members.
+  LeaseEpoch membership_epoch{};
+  Revision effect_revision{};  // Grants with a lower issued_revision are older than the record.
+  std::vector<LeaseEpoch> detached_epochs{};  // Ended attachments, from logs without effects.
 };
 
 struct LeaseRecord {
@@ -144,6 +155,7 @@ struct LeaseRecord {
   // The standby that a backup or a claim names. It may have ended since, so it becomes `standby`
   // only once it has shown that it is in standby, and so has no write in flight.
   std::optional<wire::StandbyInfo> restored_standby{};
+  std::optional<ReplayRecord> replay{};
 
   bool is_handover_requested() const { return standby && standby->has_requests; }
   // Returns the holder of the active attachment, or an empty string if there is none.
@@ -333,6 +345,7 @@ struct NodeRecord {
   std::vector<api::OfflineShard> offline_shards;
   // The number of stores that the node has had, but no more than it has shards.
   std::uint64_t expected_store_count = 0;
+  Revision effect_revision{};  // That of its last heartbeat.
 };
 
 struct LeaderRecord {
@@ -390,11 +403,47 @@ struct ClusterKeyRecord {
   security::ClusterKeyId current_id{};  // This cluster key wraps the keys of new volumes.
 };
 
+// What is being drained of one node.
+struct DrainEffect {
+  std::string node_name;
+  bool is_draining = false;
+  std::vector<StoreId> draining_store_ids;
+
+  bool operator==(const DrainEffect&) const = default;
+};
+
+// What the effect log has of a volume. If the backup lacks the volume, this is a record of its own
+// until the restore ends, and completes the claim of the volume's holder.
+struct LoggedVolumeRecord {
+  VolumeId volume_id{};
+  std::string tenant;
+  std::uint64_t size_bytes = 0;
+  api::Tier tier;
+  qos::Settings qos;
+  api::RateOverrides overrides;
+  api::Allocation granted_allocation;  // Below the booked one while an increase is pending.
+  std::vector<std::string> host_names;
+  // It excludes the claims of former holders, which would bring their assignments back.
+  LeaseEpoch lease_epoch{};
+  LeaseEpoch attach_epoch{};
+  bool has_attachment_ended = false;
+  std::string holder;
+  std::optional<wire::StandbyInfo> standby;
+  Revision revision{};  // The volume had this state at `revision`.
+
+  bool operator==(const LoggedVolumeRecord&) const = default;
+};
+
 struct RestoreRecord {
   // Is added to etcd's revisions. It is above every revision from before the restore.
   Revision base_revision{};
   api::RestorePhase phase = api::RestorePhase::kFinished;
   std::optional<Revision> backup_revision{};  // Release 0.1.0 did not record it.
+  // The backup and the logs have every effect up to this revision. It is absent if the operator has
+  // accepted incomplete logs.
+  std::optional<Revision> complete_revision{};
+  // The logged drains, whose nodes and stores the backup may lack. Empty once the restore ends.
+  std::vector<DrainEffect> drains{};
 };
 
 // A member that a store has reported since a restore, and that no verified volume has.
@@ -404,9 +453,10 @@ struct OrphanRecord {
 };
 
 // std::monostate deletes the key.
-using Record = std::variant<std::monostate, VolumeRecord, SnapshotRecord, NodeRecord, LeaderRecord,
-                            AdmissionRecord, DeletionsRecord, TenantRecord, TokenRecord,
-                            ClusterKeyRecord, RestoreRecord, OrphanRecord, DeletedIoRecord>;
+using Record =
+    std::variant<std::monostate, VolumeRecord, SnapshotRecord, NodeRecord, LeaderRecord,
+                 AdmissionRecord, DeletionsRecord, TenantRecord, TokenRecord, ClusterKeyRecord,
+                 RestoreRecord, OrphanRecord, DeletedIoRecord, LoggedVolumeRecord>;
 
 inline constexpr std::string_view kVolumeKeyPrefix = "volumes/";
 inline constexpr std::string_view kSnapshotKeyPrefix = "snapshots/";
@@ -417,6 +467,7 @@ inline constexpr std::string_view kTenantKeyPrefix = "tenants/";
 inline constexpr std::string_view kTokenKeyPrefix = "tokens/";
 inline constexpr std::string_view kClusterKeyKey = "cluster-key";
 inline constexpr std::string_view kOrphanKeyPrefix = "orphans/";
+inline constexpr std::string_view kLoggedVolumeKeyPrefix = "logged-volumes/";
 inline constexpr std::string_view kRestoreKey = "restore";
 inline constexpr std::string_view kLeaderKey = "leader";
 inline constexpr std::string_view kAdmissionKey = "admission";
@@ -432,6 +483,10 @@ inline std::string get_record_key(const SnapshotRecord& snapshot) {
 
 inline std::string get_record_key(const TokenRecord& token) {
   return std::string{kTokenKeyPrefix} + security::format_hex(token.info.sha256);
+}
+
+inline std::string get_logged_volume_key(VolumeId volume_id) {
+  return fmt::format("{}{:016x}", kLoggedVolumeKeyPrefix, to_integer(volume_id));
 }
 
 struct Write {

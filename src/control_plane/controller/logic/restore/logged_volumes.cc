@@ -1,0 +1,60 @@
+#include "control_plane/controller/logic/restore/logged_volumes.h"
+
+#include "control_plane/controller/logic/leases/attachments.h"
+#include "control_plane/controller/logic/leases/leases.h"
+
+namespace keel::controller {
+namespace {
+
+void apply_settings(const LoggedVolumeRecord& logged, VolumeRecord& volume) {
+  volume.host_names = logged.host_names;
+  volume.tier = logged.tier;
+  volume.qos = logged.qos;
+  volume.overrides = logged.overrides;
+  volume.interim_allocation.reset();
+  if (logged.granted_allocation.reservation_iops != logged.qos.reservation_iops)
+    volume.interim_allocation = {volume.size_bytes, logged.granted_allocation.reservation_iops};
+}
+
+void apply_attachments(const LoggedVolumeRecord& logged, VolumeRecord& volume) {
+  end_lease(volume, /*is_releasable=*/false);
+  LeaseRecord& lease = volume.lease;
+  lease.epoch = logged.lease_epoch;
+  lease.attach_epoch = logged.attach_epoch;
+  lease.has_attachment_ended = logged.has_attachment_ended || volume.is_predecessor();
+  lease.former_holder = logged.holder;
+  lease.standby.reset();
+  lease.restored_standby = logged.standby;
+  if (logged.standby) lease.epoch_floor = std::max(lease.epoch_floor, logged.standby->attach_epoch);
+}
+
+}  // namespace
+
+LoggedVolumeRecord make_logged_volume(const VolumeRecord& volume, Revision revision) {
+  return {.volume_id = volume.volume_id,
+          .tenant = volume.tenant,
+          .size_bytes = volume.size_bytes,
+          .tier = volume.tier,
+          .qos = volume.qos,
+          .overrides = volume.overrides,
+          .granted_allocation = volume.get_granted_allocation(),
+          .host_names = volume.host_names,
+          .lease_epoch = volume.lease.epoch,
+          .attach_epoch = volume.lease.attach_epoch,
+          .has_attachment_ended = volume.lease.has_attachment_ended,
+          .holder = std::string{volume.lease.get_attachment_holder()},
+          .standby = get_standby_info(volume.lease),
+          .revision = revision};
+}
+
+void apply_logged_volume(const LoggedVolumeRecord& logged, VolumeRecord& volume) {
+  get_or_create_replay(volume.lease).effect_revision = logged.revision;
+  volume.size_bytes = std::max({volume.get_granted_allocation().size_bytes,
+                                logged.granted_allocation.size_bytes, logged.size_bytes});
+  if (!volume.is_predecessor()) apply_settings(logged, volume);
+  if (std::pair{logged.lease_epoch, logged.has_attachment_ended} >=
+      std::pair{volume.lease.epoch, volume.lease.has_attachment_ended})
+    apply_attachments(logged, volume);
+}
+
+}  // namespace keel::controller

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <filesystem>
+#include <future>
+#include <string>
+
+#include "node/node_config.h"
+
+namespace keel::node {
+
+// A small file in the node's state_directory. It holds something that a controller needs after a
+// loss of etcd, and that must not depend on the shards' disks.
+class StateFile {
+ public:
+  StateFile(const NodeConfig& node, std::string_view extension);
+
+  // Is empty without a state_directory.
+  const std::filesystem::path& get_path() const { return path_; }
+  // Replaces the file in another thread, so that a slow disk delays no heartbeat, and logs a
+  // failure. Returns false, and does nothing, while the previous write is in progress.
+  bool start_write(std::string contents);
+
+ private:
+  std::filesystem::path path_;
+  std::future<void> write_result_;
+};
+
+}  // namespace keel::node
