@@ -118,12 +118,16 @@ void PullRequest::pull_blocks(std::span<const std::uint64_t> blocks,
   pace_transfer(transfer, blocks.size());
 }
 
-void PullRequest::store_trims(std::span<const Extent> trims) {
-  Transfer& transfer = acquire_transfer();
-  transfer.blocks.clear();
-  for (const Extent& trim : trims) transfer.writes.push_back({.extent = trim});
-  transfer.cost = std::ssize(trims) * get_context().options.cost_model.get_write_cost(0);
-  pace_transfer(transfer, trims.size());
+void PullRequest::store_trims(std::deque<Extent>& trims) {
+  while (!trims.empty() && can_pull()) {
+    Transfer& transfer = acquire_transfer();
+    transfer.blocks.clear();
+    for (; !trims.empty() && transfer.writes.size() < kChunkBlockCount; trims.pop_front())
+      transfer.writes.push_back({.extent = trims.front()});
+    transfer.cost =
+        std::ssize(transfer.writes) * get_context().options.cost_model.get_write_cost(0);
+    pace_transfer(transfer, transfer.writes.size());
+  }
 }
 
 void PullRequest::pace_transfer(Transfer& transfer, std::uint32_t paced_block_count) {

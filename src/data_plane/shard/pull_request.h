@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -34,8 +35,8 @@ class PullRequest : public Request,
   bool is_pulling() const;
   // Requires can_pull() and 1 to kChunkBlockCount ascending blocks.
   void pull_blocks(std::span<const std::uint64_t> blocks, const wire::PullBlocksRequest& body);
-  // Requires can_pull() and 1 to kChunkBlockCount trims. Each is paced and charged as one block.
-  void store_trims(std::span<const Extent> trims);
+  // Takes the first of `trims` while can_pull(). Each is paced and charged as one block.
+  void store_trims(std::deque<Extent>& trims);
   void send_to_source(wire::FrameHeader header, std::initializer_list<Bytes> body);
 
   // The first result is the reply, which is sent when nothing is pending any more.

@@ -98,13 +98,14 @@ void RepairRequest::finish_layer() {
 // ---- Copying them ----
 
 bool RepairRequest::continue_copy() {
+  store_trims(missing_trims_);
   for (; !unpulled_extents_.empty() && can_pull(); unpulled_extents_.pop_front()) {
     std::vector<std::uint64_t> blocks(unpulled_extents_.front().block_count);
     std::iota(blocks.begin(), blocks.end(), unpulled_extents_.front().first_block);
     // A block that a witness has dropped since the listing comes back without a sequence.
     pull_blocks(blocks, {.after_sequence = Sequence{UINT64_MAX}, .layer = source_layer_});
   }
-  if (is_source_listing_ || !unpulled_extents_.empty()) return false;
+  if (is_source_listing_ || !unpulled_extents_.empty() || !missing_trims_.empty()) return false;
   if (extent_index_ == damaged_extents_.size()) return !is_pulling();
   is_source_listing_ = true;
   send_to_source({.type = wire::MessageType::kPullList}, {get_object_bytes(make_list_request())});
@@ -153,13 +154,7 @@ void RepairRequest::use_copy(const Extent& copy, const wire::ReceivedList& list)
       !get_member().unwritten_ranges.contains(damaged, layer_, current_through)) {
     return;
   }
-  if (copy.kind == ExtentKind::kData) {
-    unpulled_extents_.push_back(copy);
-  } else if (store_write({.extent = copy})) {
-    get_context().store.request_commit();
-  } else {
-    set_result(Result::kNoSpace);
-  }
+  (copy.kind == ExtentKind::kData ? unpulled_extents_ : missing_trims_).push_back(copy);
 }
 
 bool RepairRequest::store_write(Write write) {

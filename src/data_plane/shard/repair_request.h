@@ -68,6 +68,7 @@ class RepairRequest : public PullRequest {
   std::uint64_t listed_end_ = 0;         // and the blocks below this one.
   bool is_source_listing_ = false;
   std::deque<Extent> unpulled_extents_;
+  std::deque<Extent> missing_trims_;
 
   BackgroundOperation<store::ReadOperation> local_read_;
   BackgroundOperation<store::ListOperation> local_list_;

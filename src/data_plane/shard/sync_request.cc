@@ -64,7 +64,7 @@ void SyncRequest::advance() {
   if (family_ && listed_end_ > 0 && !family_->import_through(complete_through_)) return;
   if (has_local_listing_ && !local_list_.is_pending()) compare_listings();
   if (has_result()) return;
-  store_missing_trims();  // First, because they may free the space that the blocks need.
+  store_trims(missing_trims_);  // First, because they may free the space that the blocks need.
   pull_missing_blocks();
   if (is_source_listing_ || has_local_listing_ ||
       missing_blocks_.size() + missing_trims_.size() > kMissingBlockCountLow)
@@ -161,16 +161,6 @@ void SyncRequest::copy_extent(const Extent& extent) {
   const bool is_lost = extent.kind == ExtentKind::kLost &&
                        handle_corrupt_source(extent.first_block, source_corruption_id_);
   if (is_lost && !get_member().get_store().merge({.extent = extent})) set_result(Result::kNoSpace);
-}
-
-void SyncRequest::store_missing_trims() {
-  while (!missing_trims_.empty() && can_pull()) {
-    std::array<Extent, kChunkBlockCount> trims;
-    const std::size_t count = std::min(trims.size(), missing_trims_.size());
-    std::copy_n(missing_trims_.begin(), count, trims.begin());
-    missing_trims_.erase(missing_trims_.begin(), missing_trims_.begin() + count);
-    store_trims({trims.data(), count});
-  }
 }
 
 void SyncRequest::pull_missing_blocks() {

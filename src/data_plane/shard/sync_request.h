@@ -35,7 +35,6 @@ class SyncRequest : public PullRequest, private CommitWaiter {
   void start_next_listing();
   void compare_listings();
   void copy_extent(const Extent& extent);
-  void store_missing_trims();
   void pull_missing_blocks();
 
   const std::uint64_t sync_number_;
