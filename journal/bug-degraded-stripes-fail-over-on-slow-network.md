@@ -16,10 +16,13 @@ A node has just returned, 60 stripes are degraded, and the network changes:
 |---|---|---|
 | A round trip of 100 to 120 ms | 73 | 9 |
 | 2 to 200 ms | 68 | 2 |
-| A link at 70% load | 141 | 23 |
+| A link at 70% load | 141 | 13 |
 
 **What remains.** A member that owes no reply counts as good, so a stripe can still move to it. Asking it first would add a
 round trip to each real failover, and was not tried.
+
+The link at 70% load also [overloads itself](bug-returning-node-under-load.md#a-link-at-60-can-overload-itself), and its
+stripes are still degraded after 8 s.
 
 **Cost.** If a second member stalls or resumes just then, a real failover waits until it answers, and up to 25 ms more.
 

@@ -10,8 +10,8 @@ within its budget of 5 ms until the node returns.
 
 | Link, MB/s | Read p99 in the 10 s after the return, before | Now | Until all 90 stripes are clean, before | Now |
 |---|---|---|---|---|
-| 20 | 0.7 s | 3.2 ms | Under 10 s | 2 to 3 s |
-| 14 | 4.2 s | See below | 10 to 15 s | 4 to 5 s |
+| 20 | 0.7 s | 3.2 ms | Under 10 s | 2 s |
+| 14 | 4.2 s | See below | 10 to 15 s | 4 s |
 
 A count of the link's bytes by message type showed three causes.
 
@@ -41,7 +41,7 @@ The check now allows for the rest of a chunk.
 
 This is **open**. On the link of 14 MB/s, a queue of a few milliseconds makes hundreds of connections late at once, with or
 without a fault. Hedges then add about 3 MB/s, and the unacknowledged datagrams that each switch to the stream repeats add
-2.6. The smaller probes shortened such an overload from over 10 s with a p99 of 5 s to about 4 s with 1.2 s. Switching to the
+2.6. Such an overload had a p99 of 5 s. With the smaller probes it is 1.1 to 2.8 s, and varies widely. Switching to the
 stream after 16 ms instead of 4 did not prevent it; fewer hedges were not tried.
 `SaturatedLinkTest.ReadsKeepTheirBudgetWhenALinkBecomesSlow` is the expected failure.
 
