@@ -9,17 +9,13 @@
 #include "control_plane/api/http_client.h"
 #include "control_plane/api/json.h"
 #include "control_plane/api/protocol.h"
+#include "control_plane/api/request_id.h"
 
 namespace keel::api {
 namespace {
 
 constexpr Duration kBackoffMin = 20ms;
 constexpr Duration kBackoffMax = 1s;
-
-std::string generate_request_id() {
-  absl::BitGen random;
-  return fmt::format("{:016x}{:016x}", random(), random());
-}
 
 std::pair<std::string, std::string> format_scope(TenantScope scope) {
   return {kAllTenantsParameter, fmt::to_string(scope == TenantScope::kAll)};
