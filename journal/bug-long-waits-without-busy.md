@@ -8,8 +8,8 @@ cost almost no time.
 
 | Volume | Longest read before | After |
 |---|---|---|
-| No reservation, beside a reservation that uses all capacity | 2.1 s, until the neighbor stops | 46 ms |
-| 8,000 IOPS within a reservation of 10,000 | 0.73 s | 42 ms |
+| No reservation, beside a reservation that uses all capacity | 2.1 s, until the neighbor stops | 37 ms |
+| 8,000 IOPS within a reservation of 10,000 | 0.73 s | 44 ms |
 
 ## Without a reservation
 

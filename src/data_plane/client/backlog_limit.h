@@ -15,6 +15,9 @@ class BacklogLimit {
  public:
   // Leaves room for the estimate's error below the 50 ms that an accepted request may wait.
   static constexpr Duration kLatencyTarget = 10ms;
+  // This much time in the media comes on top of the target, so that volumes still queue for slow
+  // media, and compete by weight.
+  static constexpr Duration kMediaTimeMax = kLatencyTarget / 2;
 
   void set_reservation(std::uint64_t iops) { accepted_tag_.set_rate(kReservationMargin * iops); }
 
@@ -39,7 +42,7 @@ class BacklogLimit {
   }
 
   // `backlog_block_count` includes the request itself. `latency` is that age, without the volume's
-  // own caps and the time in the media.
+  // own caps and up to kMediaTimeMax in the media.
   void record_completion(std::uint64_t backlog_block_count, Duration latency, TimePoint now) {
     // The estimate follows within about a quarter of a backlog, whatever the volume's rate is.
     // After a long gap, the means describe an earlier load.

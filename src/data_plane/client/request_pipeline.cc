@@ -397,9 +397,12 @@ void RequestPipeline::record_reply(const Piece& piece) {
                                        active_block_count_, context_.timers.get_time());
 }
 
-// Returns the part of an issued request's age that a shorter backlog would have saved.
-Duration RequestPipeline::estimate_queue_time(const RequestTimeline& timeline) const {
-  return context_.timers.get_time() - timeline.arrival_time - timeline.times.own_cap - media_time_;
+// Returns the part of an issued request's age that a shorter backlog would have saved. Time in the
+// media above `media_time_max` counts as such.
+Duration RequestPipeline::estimate_queue_time(const RequestTimeline& timeline,
+                                              Duration media_time_max) const {
+  return context_.timers.get_time() - timeline.arrival_time - timeline.times.own_cap -
+         std::min(media_time_, media_time_max);
 }
 
 // A backlog collects at the slowest shard, while the requests to the others still complete at once.
@@ -408,10 +411,12 @@ void RequestPipeline::update_backlog_limit(const PendingRequest& completed) {
   const RequestTimeline& oldest = (are_writes_blocked_ ? completed : issued_.front()).timeline;
   const TimePoint now = context_.timers.get_time();
   media_time_ = std::max(completed.timeline.times.media, media_time_ - media_time_ / 16);
-  const Duration queue_time = estimate_queue_time(oldest) - completed.timeline.times.failover;
-  backlog_limit_.record_completion(completed.backlog_block_count, queue_time, now);
-  if (&oldest == &completed.timeline)
-    standing_queue_.record_completion(request_count_, oldest.arrival_time, queue_time, now);
+  const Duration failover_time = completed.timeline.times.failover;
+  backlog_limit_.record_completion(completed.backlog_block_count,
+                                   estimate_queue_time(oldest) - failover_time, now);
+  if (&oldest != &completed.timeline) return;
+  standing_queue_.record_completion(request_count_, oldest.arrival_time,
+                                    estimate_queue_time(oldest, media_time_) - failover_time, now);
 }
 
 void RequestPipeline::on_piece_completion(Piece& piece) {

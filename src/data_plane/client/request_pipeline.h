@@ -75,7 +75,8 @@ class RequestPipeline final : public qos::ScheduledRequest,
   bool must_leave_room_for_small_requests() const;
   bool must_wait_for_network() const;
   void record_reply(const Piece& piece);
-  Duration estimate_queue_time(const RequestTimeline& timeline) const;
+  Duration estimate_queue_time(const RequestTimeline& timeline,
+                               Duration media_time_max = BacklogLimit::kMediaTimeMax) const;
   void update_backlog_limit(const PendingRequest& completed);
   void schedule_merge_job();
   Duration merge_listings();

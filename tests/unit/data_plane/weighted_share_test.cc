@@ -14,7 +14,7 @@ constexpr double kShareErrorMax = 0.1;
 
 // Returns the largest relative error of a share. With `bounds_latency`, each volume offers more
 // than the largest share, and kBusy refuses the excess. Otherwise it has 512 requests outstanding.
-double measure_share_error(bool bounds_latency) {
+double measure_share_error(bool bounds_latency, Duration duration = 1s) {
   constexpr std::array<std::uint64_t, 4> kWeights{1, 2, 4, 16};
   TestCluster cluster(std::uint64_t{256} << 20, 16 << 20, make_slow_profile(80));
   std::deque<LoadedVolume> volumes;
@@ -29,7 +29,7 @@ double measure_share_error(bool bounds_latency) {
   }
   cluster.loop.run_for(500ms);
   for (LoadedVolume& volume : volumes) volume.take_result();
-  cluster.loop.run_for(1s);
+  cluster.loop.run_for(duration);
 
   std::vector<double> counts;
   for (LoadedVolume& volume : volumes) {
@@ -44,8 +44,10 @@ double measure_share_error(bool bounds_latency) {
   return error;
 }
 
+// The lightest volume completes 400 requests a second, so the measurement must last several times
+// as long as its queue.
 TEST(WeightedShareTest, VolumesWithDeepQueuesShareByWeight) {
-  EXPECT_LE(measure_share_error(/*bounds_latency=*/false), kShareErrorMax);
+  EXPECT_LE(measure_share_error(/*bounds_latency=*/false, 5s), kShareErrorMax);
 }
 
 // A read takes 6.4 ms in the media. If that counts as queueing, no volume waits at the shards.
