@@ -25,5 +25,25 @@ TEST_F(ObservationGapsTest, OverloadDoesNotCountAsSilenceAndKeepsTheEarlierSilen
   EXPECT_FALSE(is_replaced(1));
 }
 
+TEST_F(ObservationGapsTest, InterruptionsPauseTheReplacementTimeout) {
+  add_nodes(3);
+  const auto is_replaced = [&] {
+    return get_urgency(get_context(), state.get_store(nodes[0].stores[0].store_id)) ==
+           Urgency::kLoss;
+  };
+  silent_nodes = {0};
+  for (const Duration duration :
+       {policy.replacement_timeout / 2, policy.replacement_timeout / 2 - 1s}) {
+    advance_time(duration);
+    EXPECT_FALSE(is_replaced());
+    const TimePoint start_time = std::exchange(now, now + 1h);
+    state.resume_observation(start_time, now);
+  }
+  advance_time(policy.node_timeout - 1s);
+  EXPECT_FALSE(is_replaced());
+  advance_time(1s);
+  EXPECT_TRUE(is_replaced());
+}
+
 }  // namespace
 }  // namespace keel::controller

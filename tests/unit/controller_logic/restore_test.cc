@@ -388,6 +388,49 @@ TEST_F(RestoreTest, StoreGetsNoListBeforeItsInventoryAndKeepsItsOrphans) {
     EXPECT_TRUE(send_heartbeat(node_index).stores[0].members.value().records.empty());
 }
 
+TEST_F(RestoreTest, StoreThatIsNewerThanTheBackupIsInventoriedAfterTheRestore) {
+  restore_backup();
+  finish_restore();
+  api::Heartbeat other = test::make_heartbeat(5);
+  other.stores[0].reconciled_revision = Revision{500};
+  nodes[4].stores.push_back(other.stores[0]);
+  const api::StoreDirective directive = send_heartbeat(4).stores.at(1);
+  EXPECT_TRUE(directive.needs_inventory && !directive.members && !directive.may_start_serving);
+  nodes[4].inventories = {{.store_id = directive.store_id, .cursor = kFirstPage}};
+  add_member(4, kReplica, 1, 10);
+  send_new_report(4);
+  EXPECT_EQ(state.get_orphans().get_records().size(), 1);
+  EXPECT_TRUE(send_new_report(4).stores.at(1).may_start_serving);
+
+  // A process at other endpoints may be a node of another cluster, even with a known name.
+  silent_nodes = {3};
+  advance_time(policy.node_timeout);
+  nodes.push_back(test::make_heartbeat(6));
+  nodes[5].stores[0].reconciled_revision = Revision{500};
+  EXPECT_ERROR(send_heartbeat(5), kConflict, "did not issue");
+  nodes[5].node_name = nodes[3].node_name;
+  EXPECT_ERROR(send_heartbeat(5), kConflict, "did not issue");
+}
+
+TEST_F(RestoreTest, QuarantinedStoreWithOrphansIsNotFormatted) {
+  restore_backup();
+  add_member(0, kReplica, 1, 10);
+  add_member(1, kReplica, 1, 10);
+  add_member(2, kWitness, 0, 0);
+  add_member(4, kReplica, 1, 10);
+  get_entry(4).record.volume_id = VolumeId{1};
+  finish_restore();
+  repair_until([&] { return get_status().is_healthy; });
+  nodes[4].offline_shards = {
+      {.cause = api::OfflineCause::kQuarantined, .endpoint = nodes[4].stores[0].endpoint}};
+  nodes[4].stores.clear();
+  nodes[4].inventories.clear();
+  advance_time(3s);
+  EXPECT_FALSE(send_heartbeat(4).may_format_quarantined);
+  execute_plan(plan_orphan_deletion);
+  EXPECT_TRUE(send_heartbeat(4).may_format_quarantined);
+}
+
 TEST_F(RestoreTest, StoreIsInventoriedOnlyWithTheLastPageOfThisRestore) {
   restore_backup();
   api::StoreInventory& page = nodes[0].inventories[0];

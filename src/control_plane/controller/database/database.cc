@@ -254,16 +254,18 @@ void Database::catch_up_with_head() {
   // A loaded snapshot has a revision of at least 1.
   wait_for_revision(head.entries.empty() ? Revision{1} : head.entries.front().revision);
 
-  const TimePoint now = BootClock::now();
-  if (now - last_synchronization_time_.load() > kObservationGapMax) {
-    const std::unique_lock lock(mutex_);
-    state_.restart_observation(now);
-  }
+  record_interruption(last_synchronization_time_);
   if (const std::optional<TimePoint> delay_start = heartbeat_backlog_.take_delay_start()) {
     const std::unique_lock lock(mutex_);
     state_.add_observation_gap(*delay_start, BootClock::now());
   }
   last_synchronization_time_ = read_time;
+}
+
+void Database::record_interruption(TimePoint last_success_time) {
+  if (BootClock::now() - last_success_time <= kObservationGapMax) return;
+  const std::unique_lock lock(mutex_);
+  state_.resume_observation(last_success_time, BootClock::now());
 }
 
 void Database::wait_for_revision(Revision revision) {
@@ -319,11 +321,7 @@ std::optional<Revision> Database::commit_with_head(std::vector<EtcdWrite> writes
     return etcd_.commit_writes(writes);
   } catch (const Error&) {
     // At its quota, etcd serves reads but records no heartbeat and no report.
-    if (const TimePoint now = BootClock::now();
-        now - last_commit_time_.load() > kObservationGapMax) {
-      const std::unique_lock lock(mutex_);
-      state_.restart_observation(now);
-    }
+    record_interruption(last_commit_time_);
     throw;
   }
 }

@@ -110,6 +110,7 @@ class Database {
   // Returns once the cache includes every transaction that was committed before the call.
   void synchronize_cache() { head_reads_.submit_input({}); }
   void catch_up_with_head();
+  void record_interruption(TimePoint last_success_time);
   void wait_for_revision(Revision revision);
   void wait_for_revision(std::shared_lock<StateMutex>& lock, Revision revision, Duration timeout);
   // Both return false if a condition failed, and otherwise wait until the cache has the writes.

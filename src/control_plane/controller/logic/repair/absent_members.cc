@@ -59,12 +59,17 @@ std::optional<std::string> describe_takeover_wait(const Context& context,
                                                   const StripeRecord& stripe) {
   const Member* const member = find_awaited_member(stripe);
   if (member == nullptr) return std::nullopt;
+  const std::string& node_name = context.state.get_store(member->store_id).node_name;
+  std::string_view advice = "start that node, or run `keel node remove` if it will not return";
+  if (context.is_reachable(*member)) {
+    advice = "that node is up, so check the network between it and the holder";
+  } else if (const NodeEntry* node = context.state.find_node(node_name);
+             node != nullptr && context.is_up(*node)) {
+    advice = "that node is up, so repair or replace its disk, or wait for replacement_timeout";
+  }
   return fmt::format(
       "its takeover waits for node \"{}\", which may have the only intact copy of a write; {}",
-      context.state.get_store(member->store_id).node_name,
-      context.is_reachable(*member)
-          ? "that node is up, so check the network between it and the holder"
-          : "start that node, or run `keel node remove` if it will not return");
+      node_name, advice);
 }
 
 std::optional<StripeRecord> abandon_awaited_member(const Context& context,
@@ -72,9 +77,9 @@ std::optional<StripeRecord> abandon_awaited_member(const Context& context,
   const Member* const member = find_awaited_member(stripe);
   if (member == nullptr) return std::nullopt;
   // A maintenance prevents a rebuild, but must not block I/O for ever.
-  const Duration silence =
-      context.get_observed_time(context.state.get_store(member->store_id).heartbeat_time);
-  if (!member->is_given_up && !member->is_lost && silence < context.policy.replacement_timeout &&
+  const bool has_timed_out = context.has_timed_out(
+      context.state.get_store(member->store_id).heartbeat_time, context.policy.replacement_timeout);
+  if (!member->is_given_up && !member->is_lost && !has_timed_out &&
       !is_provably_unwritten(context.state, stripe, *member)) {
     return std::nullopt;
   }

@@ -1,6 +1,7 @@
 #include "control_plane/controller/logic/repair/full_members.h"
 
 #include "control_plane/controller/logic/repair/maintenance.h"
+#include "control_plane/controller/logic/repair/replacement.h"
 #include "data_plane/shard/space_limits.h"
 
 namespace keel::controller {
@@ -31,23 +32,47 @@ bool is_nearly_full(const StoreEntry& store) {
   return heartbeat.used_bytes + free_bytes_min > heartbeat.capacity_bytes;
 }
 
-std::optional<StripeRecord> move_full_stale_replica(const Context& context,
+std::optional<StripeRecord> move_unsyncable_replica(const Context& context,
                                                     const VolumeRecord& volume,
-                                                    std::size_t stripe_index, Placer& placer) {
+                                                    std::size_t stripe_index, Placer& placer,
+                                                    const std::set<StoreId>& avoided_store_ids) {
   const StripeRecord& stripe = volume.stripes[stripe_index];
   const std::uint32_t slot = stripe.excluded_slot;
-  if (stripe.is_clean || slot == wire::kWitnessSlot || volume.is_reader || stripe.candidate ||
-      stripe.has_destination() || find_avoided_slot(context.state, stripe) ||
+  if (!stripe.is_excluding(slot) || stripe.is_replacing(slot) || stripe.members[slot].destination ||
+      find_avoided_slot(context.state, stripe) ||
       !std::ranges::all_of(stripe.members,
-                           [&](const Member& member) { return context.is_live(member); }) ||
-      get_syncable_bytes(context.state.get_store(stripe.members[slot].store_id)) > 0) {
+                           [&](const Member& member) { return context.is_live(member); })) {
     return std::nullopt;
   }
-  VolumeRecord changed = volume;
-  const auto has_space = [&](const StoreEntry& store) {
-    return get_syncable_bytes(store) > stripe.allocated_bytes;
+  const StoreEntry& source = context.state.get_store(stripe.members[slot].store_id);
+  if (get_urgency(context, source) != Urgency::kNone) return std::nullopt;
+  const bool is_full = get_syncable_bytes(source) == 0;
+  const auto is_leaving = [&](const Member& member) {
+    return get_member_urgency(context, member) != Urgency::kNone;
   };
-  if (placer.plan_move(changed, stripe_index, slot, has_space) == nullptr) return std::nullopt;
+  if (!is_full &&
+      !(source.record.heartbeat.has_slow_device && std::ranges::any_of(stripe.members, is_leaving)))
+    return std::nullopt;
+
+  const auto is_eligible = [&](const StoreEntry& store) {
+    // This move goes first, so it cannot wait for another member to leave its failure domain.
+    const auto is_conflicting = [&](const Member& member) {
+      return &member != &stripe.members[slot] &&
+             context.state.get_store(member.store_id).domain_id == store.domain_id;
+    };
+    return get_syncable_bytes(store) > stripe.allocated_bytes &&
+           (is_full || !store.record.heartbeat.has_slow_device) &&
+           std::ranges::none_of(stripe.members, is_conflicting);
+  };
+  const auto is_preferred = [&](const StoreEntry& store) {
+    return is_eligible(store) && !avoided_store_ids.contains(store.get_id());
+  };
+  VolumeRecord changed = volume;
+  if (placer.plan_move(changed, stripe_index, slot, is_preferred) == nullptr &&
+      (avoided_store_ids.empty() ||
+       placer.plan_move(changed, stripe_index, slot, is_eligible) == nullptr)) {
+    return std::nullopt;
+  }
   return changed.stripes[stripe_index];
 }
 

@@ -8,10 +8,13 @@ namespace keel::controller {
 bool is_nearly_full(const StoreEntry& store);
 
 // A stale replica in a full store cannot catch up, so the stripe would stay degraded, and stop at
-// the next failure. Returns the stripe with a destination for that replica, if one has space.
-std::optional<StripeRecord> move_full_stale_replica(const Context& context,
+// the next failure. Neither can one on a slow device, which is left to the rebalancer unless the
+// drain or the move of another member waits for it. Returns the stripe with a destination for that
+// replica, if a store can take it. One of `avoided_store_ids` is the last choice.
+std::optional<StripeRecord> move_unsyncable_replica(const Context& context,
                                                     const VolumeRecord& volume,
-                                                    std::size_t stripe_index, Placer& placer);
+                                                    std::size_t stripe_index, Placer& placer,
+                                                    const std::set<StoreId>& avoided_store_ids);
 
 // Returns the status text for a stripe whose holder cannot change the view, because a store is
 // full.

@@ -15,8 +15,8 @@ bool is_given_up(const Context& context, const Member& member) {
   // The store was formatted or removed from the configuration, unless an offline shard may have it.
   const NodeEntry* const node = context.state.find_node(store.node_name);
   if (!store.is_current && node != nullptr && node->record.offline_shards.empty()) return true;
-  return context.get_observed_time(store.heartbeat_time) >=
-         std::max(context.policy.replacement_timeout, kGiveUpTimeoutMin);
+  return context.has_timed_out(store.heartbeat_time,
+                               std::max(context.policy.replacement_timeout, kGiveUpTimeoutMin));
 }
 
 }  // namespace

@@ -90,30 +90,6 @@ Revision get_node_revision(const ClusterState& state, const std::string& node_na
   return state.get_key_revision(std::string{kNodeKeyPrefix} + node_name);
 }
 
-// Accepting a foreign store would send it a list without its members, and so delete its data. The
-// bound is the revision of the node's record, which a refused node does not raise. The revision of
-// a database that was rolled back would catch up by itself.
-void check_store_ownership(const ClusterState& state, const Heartbeat& heartbeat) {
-  for (const StoreHeartbeat& store : heartbeat.stores) {
-    const StoreEntry* entry = find_reported_store(state, store.store_id);
-    const std::string subject = fmt::format("has store {:016x}", to_integer(store.store_id));
-    if (entry != nullptr && entry->node_name != heartbeat.node_name) {
-      refuse_node(heartbeat.node_name,
-                  fmt::format("{}, which belongs to node \"{}\"; use that name or empty the device",
-                              subject, entry->node_name));
-    }
-    // A store that is newer than the backup is accepted, because all its members are kept.
-    if (state.is_restoring() && state.precedes_restore(store.reconciled_revision)) continue;
-    if (store.reconciled_revision >
-        (entry == nullptr ? Revision{} : get_node_revision(state, entry->node_name))) {
-      refuse_node(heartbeat.node_name,
-                  fmt::format("{} with reconciled_revision={}, which this cluster's database did "
-                              "not issue; check the controller and etcd URLs, or empty the device",
-                              subject, to_integer(store.reconciled_revision)));
-    }
-  }
-}
-
 // Returns whether the process has taken over an endpoint, which shows that the recorded one ended.
 bool has_recorded_endpoint(const NodeRecord& node, const Heartbeat& heartbeat) {
   const auto is_taken_over = [&](const Endpoint& endpoint) {
@@ -123,6 +99,36 @@ bool has_recorded_endpoint(const NodeRecord& node, const Heartbeat& heartbeat) {
   return std::ranges::any_of(node.offline_shards, is_taken_over, &OfflineShard::endpoint) ||
          std::ranges::any_of(node.stores, is_taken_over,
                              [](const StoreRecord& store) { return store.heartbeat.endpoint; });
+}
+
+// Accepting a foreign store would send it a list without its members, and so delete its data. The
+// bound is the revision of the node's record, which a refused node does not raise. The revision of
+// a database that was rolled back would catch up by itself.
+void check_store_ownership(const ClusterState& state, const Heartbeat& heartbeat) {
+  const NodeEntry* const node = state.find_node(heartbeat.node_name);
+  for (const StoreHeartbeat& store : heartbeat.stores) {
+    const StoreEntry* entry = find_reported_store(state, store.store_id);
+    const std::string subject = fmt::format("has store {:016x}", to_integer(store.store_id));
+    if (entry != nullptr && entry->node_name != heartbeat.node_name) {
+      refuse_node(heartbeat.node_name,
+                  fmt::format("{}, which belongs to node \"{}\"; use that name or empty the device",
+                              subject, entry->node_name));
+    }
+    // A store that is newer than the backup is accepted, because all its members are kept.
+    // After the restore, only a known node may bring one, such as on a disk that was not mounted.
+    if (state.precedes_restore(store.reconciled_revision) &&
+        (state.is_restoring() ||
+         (node != nullptr && has_recorded_endpoint(node->record, heartbeat)))) {
+      continue;
+    }
+    if (store.reconciled_revision >
+        (entry == nullptr ? Revision{} : get_node_revision(state, entry->node_name))) {
+      refuse_node(heartbeat.node_name,
+                  fmt::format("{} with reconciled_revision={}, which this cluster's database did "
+                              "not issue; check the controller and etcd URLs, or empty the device",
+                              subject, to_integer(store.reconciled_revision)));
+    }
+  }
 }
 
 // A process at other addresses may be a copy of the node. It never takes the name from a process
@@ -197,14 +203,29 @@ std::uint64_t get_first_generation(const ClusterState& state, const Heartbeat& h
   return std::max(store.generation, entry->record.get_next_generation()) + 1;
 }
 
+// Returns whether the new `store` takes the shard of a drained one. Shard indexes change with the
+// configuration, so the endpoint identifies the shard.
+bool replaces_drained_store(const ClusterState& state, const Heartbeat& heartbeat,
+                            const StoreHeartbeat& store) {
+  const NodeEntry* const node = state.find_node(heartbeat.node_name);
+  if (node == nullptr || node->record.state == NodeState::kRemoved) return false;
+  const auto is_drained = [&](const StoreRecord& record) {
+    return record.is_draining && !record.is_superseded &&
+           record.heartbeat.endpoint == store.endpoint && !lists_store(heartbeat, record);
+  };
+  return absl::c_any_of(node->record.stores, is_drained) ||
+         absl::c_any_of(node->record.former_stores, is_drained);
+}
+
 StoreRecord build_store_record(const ClusterState& state, const Heartbeat& heartbeat,
                                const StoreHeartbeat& store) {
   StoreRecord record{store};
   api::truncate_lists(record.heartbeat, heartbeat.stores.size());
   const std::vector<MemberId>& corrupt_ids = record.heartbeat.statistics.corrupt_member_ids;
   const StoreEntry* entry = state.find_store(store.store_id);
+  record.is_draining = entry != nullptr ? entry->record.is_draining
+                                        : replaces_drained_store(state, heartbeat, store);
   if (entry == nullptr) return record;
-  record.is_draining = entry->record.is_draining;
   const api::StoreInventory* page = find_inventory_page(state, heartbeat, store.store_id);
   record.is_inventoried =
       entry->record.is_inventoried || (page != nullptr && !page->next_member_id);
@@ -281,6 +302,10 @@ std::vector<StoreRecord> get_former_stores(const ClusterState& state, const Node
     former.grant_revision = kCommitRevision;
     former.is_inventoried = false;
     former.heartbeat.statistics.holder_silences.clear();
+  }
+  for (StoreRecord& former : stores) {
+    former.is_superseded |= std::ranges::count(heartbeat.offline_shards, former.heartbeat.endpoint,
+                                               &OfflineShard::endpoint) == 0;
   }
   // Stores that became former ones in this heartbeat may still receive members from a concurrent
   // transaction, so only earlier ones are dropped.
@@ -361,6 +386,8 @@ bool may_have_corrupt_blocks(const StoreEntry& store, MemberId member_id) {
 // the loss of `former`, because what damaged it, such as a power loss, may have damaged them too.
 bool is_redundant(const Context& context, const StoreEntry& former) {
   const ClusterState& state = context.state;
+  // Nothing rebuilds orphans, so a later restore may need these.
+  if (state.get_orphans().count_store_members(former.get_id()) > 0) return false;
   const auto is_intact = [&](const Member& member) {
     const StoreEntry& store = state.get_store(member.store_id);
     return context.is_live(member) && store.node_state != NodeState::kRemoved &&

@@ -15,7 +15,7 @@ api::HeartbeatReply build_heartbeat_reply(const Context& context, const api::Hea
 Transaction plan_node_state(const Context& context, const std::string& node_name,
                             api::NodeState node_state);
 // Drains or activates single shards. A drain belongs to the shard's store, so it outlasts restarts
-// and changes of the node's state, and ends when the store is replaced.
+// and changes of the node's state. A new store of the shard inherits it.
 Transaction plan_shard_state(const Context& context, const std::string& node_name,
                              std::span<const std::uint32_t> shard_indexes,
                              api::NodeState shard_state);

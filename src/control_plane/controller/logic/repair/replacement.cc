@@ -26,7 +26,7 @@ const Member* find_conflicting_member(const ClusterState& state, const StripeRec
 // Returns whether a store can no longer be expected to receive a member.
 bool is_unsuitable(const Context& context, const StoreEntry& store) {
   return get_urgency(context, store) != Urgency::kNone || is_in_maintenance(store) ||
-         context.get_observed_time(store.heartbeat_time) >= context.policy.holder_timeout;
+         context.has_timed_out(store.heartbeat_time, context.policy.holder_timeout);
 }
 
 bool is_destination_obsolete(const Context& context, const StripeRecord& stripe,
@@ -44,11 +44,20 @@ bool is_destination_obsolete(const Context& context, const StripeRecord& stripe,
   return true;
 }
 
+// Orders the replacements of one stripe. A holder replaces no other member until an excluded
+// replica has rejoined, which it may never do, so only a loss goes before that replica.
+using Priority = std::pair<bool, Urgency>;
+
+Priority get_priority(const StripeRecord& stripe, std::uint32_t slot, Urgency urgency) {
+  return {urgency == Urgency::kLoss || (urgency != Urgency::kNone && stripe.is_excluding(slot)),
+          urgency};
+}
+
 // Returns the slot of the member that most urgently needs a replacement, and can have one.
 std::optional<std::uint32_t> choose_slot(const Context& context, const StripeRecord& stripe,
                                          Urgency urgency_max = Urgency::kLoss) {
   std::optional<std::uint32_t> best_slot;
-  Urgency best_urgency = Urgency::kNone;
+  Priority best_priority{};
   for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
     const Urgency urgency = get_member_urgency(context, stripe.members[slot]);
     // A move waits for the member that is about to leave its destination's failure domain.
@@ -56,9 +65,10 @@ std::optional<std::uint32_t> choose_slot(const Context& context, const StripeRec
         find_conflicting_member(context.state, stripe, slot) != nullptr) {
       continue;
     }
-    if (urgency > best_urgency && urgency <= urgency_max && can_replace(context, stripe, slot)) {
+    const Priority priority = get_priority(stripe, slot, urgency);
+    if (priority > best_priority && urgency <= urgency_max && can_replace(context, stripe, slot)) {
       best_slot = slot;
-      best_urgency = urgency;
+      best_priority = priority;
     }
   }
   return best_slot;
@@ -71,13 +81,18 @@ bool is_candidate_obsolete(const Context& context, const VolumeRecord& volume,
   if (member.is_lost || is_unsuitable(context, context.state.get_store(member.store_id)))
     return true;
   const Member& replaced = stripe.members[replaced_slot];
-  const Urgency urgency = get_member_urgency(context, replaced);
+  Urgency urgency = get_member_urgency(context, replaced);
+  // A failed shard opens its store again at every retry. After one return, a resync is the shorter
+  // repair. After a second failure, further returns must not discard the rebuild's progress.
+  if (context.state.get_store(replaced.store_id).failure_count > 1)
+    urgency = std::max(urgency, Urgency::kDrain);
   // After a controller's restart, a silent node's replacement_timeout starts again.
   if (urgency == Urgency::kNone) return context.is_reachable(replaced);
   const std::optional<std::uint32_t> slot = choose_slot(context, stripe);
   // The move of a pending increase keeps its booking, which may leave a drain no target.
-  const Urgency priority = volume.interim_allocation ? std::max(urgency, Urgency::kDrain) : urgency;
-  return slot && get_member_urgency(context, stripe.members[*slot]) > priority;
+  if (volume.interim_allocation) urgency = std::max(urgency, Urgency::kDrain);
+  return slot && get_priority(stripe, *slot, get_member_urgency(context, stripe.members[*slot])) >
+                     get_priority(stripe, replaced_slot, urgency);
 }
 
 void add_candidate(const Context& context, StripeRecord& stripe, std::uint32_t slot,
@@ -113,7 +128,7 @@ std::optional<StripeRecord> start_replacement(const Context& context, const Volu
   const Urgency urgency = get_member_urgency(context, member);
   std::optional<StoreId> store_id;
   if (urgency == Urgency::kMove && !is_destination_obsolete(context, stripe, *slot) &&
-      !avoided_store_ids.contains(*member.destination)) {
+      (stripe.is_excluding(*slot) || !avoided_store_ids.contains(*member.destination))) {
     store_id = placer.start_move(stripe, *slot);
   } else if (urgency == Urgency::kMove && !volume.interim_allocation) {
     member.destination.reset();
@@ -178,10 +193,11 @@ bool has_reader_of_restarted_replica(const Context& context, const VolumeRecord&
 
 Urgency get_urgency(const Context& context, const StoreEntry& store) {
   if (is_in_maintenance(store)) return Urgency::kNone;
-  const Duration silence = context.get_observed_time(store.heartbeat_time);
-  if (!store.is_current || silence >= context.policy.replacement_timeout) return Urgency::kLoss;
+  if (!store.is_current ||
+      context.has_timed_out(store.heartbeat_time, context.policy.replacement_timeout))
+    return Urgency::kLoss;
   if (store.node_state == api::NodeState::kActive) return Urgency::kNone;
-  return silence >= context.policy.node_timeout ? Urgency::kLoss : Urgency::kDrain;
+  return context.is_down(store) ? Urgency::kLoss : Urgency::kDrain;
 }
 
 Urgency get_member_urgency(const Context& context, const Member& member) {
@@ -216,16 +232,21 @@ std::optional<VolumeRecord> update_candidates(const Context& context, const Volu
     std::optional<StripeRecord> changed_stripe;
     if (volume.is_reader) {
       changed_stripe = follow_parent(context, volume, index);
+    } else if (auto moved = move_unsyncable_replica(context, changed ? *changed : volume, index,
+                                                    placer, stalls.avoided_store_ids)) {
+      changed_stripe = std::move(moved);
     } else if (!stripe.candidate) {
       changed_stripe = start_replacement(context, changed ? *changed : volume, index, placer,
                                          stalls.avoided_store_ids);
     } else if (is_candidate_obsolete(context, volume, stripe) ||
                stalls.member_ids.contains(stripe.candidate->member.member_id)) {
       cancel_candidate(changed_stripe.emplace(stripe));
+      // Such a move does not avoid its destination, so it is planned again.
+      if (const std::uint32_t slot = stripe.candidate->replaced_slot;
+          stripe.is_excluding(slot) && !volume.interim_allocation)
+        changed_stripe->members[slot].destination.reset();
     }
     if (!changed_stripe) changed_stripe = abandon_awaited_member(context, stripe);
-    if (!changed_stripe)
-      changed_stripe = move_full_stale_replica(context, changed ? *changed : volume, index, placer);
     if (auto updated = update_given_up_members(context, changed_stripe ? *changed_stripe : stripe))
       changed_stripe = std::move(updated);
     if (!changed_stripe) continue;

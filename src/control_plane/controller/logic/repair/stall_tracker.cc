@@ -62,7 +62,7 @@ void StallTracker::observe_volume(const Context& context, const VolumeRecord& vo
     lease = {epoch, context.now, context.now};
   const Duration timeout =
       get_timeout(context.policy, is_recent(context, lease_wait_time_), entry.stall_count);
-  if (lease.is_stalled || context.get_observed_time(std::max(lease.idle_time, copy_time)) < timeout)
+  if (lease.is_stalled || !context.has_timed_out(std::max(lease.idle_time, copy_time), timeout))
     return;
   lease.is_stalled = true;
   entry.stall_time = context.now;
@@ -87,8 +87,7 @@ void StallTracker::observe_candidate(const Context& context, const VolumeRecord&
       (is_recent(context, candidate_wait_time_) && has_no_free_slot(context, stripe));
   Duration timeout = get_timeout(context.policy, is_urgent, entry.stall_count);
   if (volume.lease.holder_kind == HolderKind::kClient) timeout += context.policy.holder_timeout;
-  if (attempt.is_stalled ||
-      context.get_observed_time(std::max(attempt.idle_time, copy_time)) < timeout)
+  if (attempt.is_stalled || !context.has_timed_out(std::max(attempt.idle_time, copy_time), timeout))
     return;
   attempt.is_stalled = true;
   entry.avoided_store_ids.insert(member.store_id);

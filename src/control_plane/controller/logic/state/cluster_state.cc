@@ -160,7 +160,7 @@ void ClusterState::load_record(const std::string& key, Revision key_revision,
 
 void ClusterState::finish_snapshot(Revision revision, TimePoint now) {
   revision_ = revision;
-  observation_start_ = now;
+  restart_observation(now);
   // A snapshot does not tell when a member was last deleted.
   for (auto& [store_id, store] : stores_) store.member_log.start_at(revision);
   for (const auto& [key, deletions] : deletions_) {
@@ -391,9 +391,11 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
       resolve_revision(store_record.grant_revision, revision);
       StoreEntry& store = get_or_create_store(store_record.heartbeat.store_id);
       update_sync_rate(store, store_record.heartbeat.statistics);
-      // The store has just been opened, or has made the generation of the last reply durable.
-      const bool is_working = is_restarted || !store.is_current ||
-                              store_record.heartbeat.generation > store.record.heartbeat.generation;
+      // The store or its process is new, or it has made the generation of the last reply durable.
+      // That a shard has opened its store again shows nothing, because opening needs no write.
+      const bool is_working = is_restarted || store.node_name.empty() ||
+                              (store.is_current && store_record.heartbeat.generation >
+                                                       store.record.heartbeat.generation);
       if (now) update_copy_times(store, store_record.heartbeat.statistics, *now);
       if (now && stores == &record.stores && is_working) {
         if (is_restarted || !store.heartbeat_time || *now - *store.heartbeat_time > kAbsenceMin)
@@ -410,6 +412,8 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
       store.node_state = store_record.is_draining && record.state == api::NodeState::kActive
                              ? api::NodeState::kDraining
                              : record.state;
+      const bool has_failed = store.is_current && stores != &record.stores;
+      store.failure_count = is_restarted ? 0 : store.failure_count + has_failed;
       store.is_current = stores == &record.stores;
       store.shard_index = store_record.shard_index;
       if (std::exchange(store.start_revision, record.start_revision) != record.start_revision)

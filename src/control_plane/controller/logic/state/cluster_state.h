@@ -30,6 +30,8 @@ struct StoreEntry {
   api::NodeState node_state = api::NodeState::kActive;
   std::uint32_t shard_index = 0;
   bool is_current = false;  // The node's latest heartbeat lists the store.
+  // How often the node's current process has stopped listing the store, since the snapshot.
+  std::uint32_t failure_count = 0;
 
   // The node's start_revision, and the local time at which it was applied.
   Revision start_revision{};
@@ -112,7 +114,14 @@ class ClusterState {
   // The state has followed the database without interruption since this time. Nothing counts as
   // silent for the time before it, when the controller itself may have been the cause.
   TimePoint get_observation_start() const { return observation_start_; }
-  void restart_observation(TimePoint now) { observation_start_ = now; }
+  // The same, apart from the observation gaps.
+  TimePoint get_first_observation_time() const { return first_observation_time_; }
+  void restart_observation(TimePoint now) { first_observation_time_ = observation_start_ = now; }
+  // Ends an interruption that began at `start_time`.
+  void resume_observation(TimePoint start_time, TimePoint now) {
+    add_observation_gap(start_time, now);
+    observation_start_ = now;
+  }
   const ObservationGaps& get_observation_gaps() const { return observation_gaps_; }
   void add_observation_gap(TimePoint start_time, TimePoint end_time) {
     observation_gaps_.add_gap(start_time, end_time);
@@ -261,6 +270,7 @@ class ClusterState {
   StoreEntry& get_or_create_store(StoreId store_id);
 
   Revision revision_{};
+  TimePoint first_observation_time_;
   TimePoint observation_start_;
   ObservationGaps observation_gaps_;
   absl::flat_hash_map<std::string, Revision> key_revisions_;

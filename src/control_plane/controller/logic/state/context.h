@@ -55,11 +55,18 @@ struct Context {
     return Id{std::max<std::uint64_t>(generate_random(), 1)};
   }
 
-  // Returns how much of the time since `time` this controller has observed.
+  // Returns how much of the time since `time` this controller has observed since its last
+  // interruption.
   Duration get_observed_time(std::optional<TimePoint> time) const {
+    return subtract_gaps(std::max(time.value_or(TimePoint{}), state.get_observation_start()));
+  }
+  // Also counts the time before interruptions, so that recurring ones cannot postpone a long
+  // `timeout` for ever. After each, a node that has returned meanwhile has node_timeout to show it.
+  bool has_timed_out(std::optional<TimePoint> time, Duration timeout) const {
     const TimePoint start_time =
-        std::max(time.value_or(TimePoint{}), state.get_observation_start());
-    return now - start_time - state.get_observation_gaps().get_duration_since(start_time);
+        std::max(time.value_or(TimePoint{}), state.get_first_observation_time());
+    return subtract_gaps(start_time) >= timeout &&
+           get_observed_time(time) >= std::min(timeout, policy.node_timeout);
   }
 
   // A node that is neither up nor down has not had the time to reach this controller.
@@ -84,6 +91,9 @@ struct Context {
   }
 
  private:
+  Duration subtract_gaps(TimePoint start_time) const {
+    return now - start_time - state.get_observation_gaps().get_duration_since(start_time);
+  }
   bool is_recent(std::optional<TimePoint> heartbeat_time) const {
     return heartbeat_time && now - *heartbeat_time < policy.node_timeout;
   }

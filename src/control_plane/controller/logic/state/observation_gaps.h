@@ -8,9 +8,8 @@
 
 namespace keel::controller {
 
-// The recent intervals in which this controller was too slow to record heartbeats. They do not
-// count as anybody's silence, but unlike a restart of the observation they keep the earlier
-// silence.
+// The recent intervals in which this controller was paused, without etcd or too slow to record
+// heartbeats. They do not count as anybody's silence.
 class ObservationGaps {
  public:
   // `end_time` must not be below that of an earlier call.

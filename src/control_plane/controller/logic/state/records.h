@@ -77,6 +77,10 @@ struct StripeRecord {
     return std::ranges::any_of(members,
                                [](const Member& member) { return member.destination.has_value(); });
   }
+  // Returns whether the holder serves without the replica in `slot`.
+  bool is_excluding(std::uint32_t slot) const {
+    return !is_clean && slot == excluded_slot && slot != wire::kWitnessSlot;
+  }
   bool is_replacing(std::uint32_t slot) const {
     return candidate && candidate->replaced_slot == slot;
   }
@@ -324,6 +328,8 @@ struct StoreRecord {
   // members.
   bool is_returning = false;
   bool is_draining = false;
+  // Of a former store: its shard has since had another store, or has left the configuration.
+  bool is_superseded = false;
 
   // Returns the highest generation that has been issued to any process.
   std::uint64_t get_next_generation() const {
