@@ -35,8 +35,8 @@ A handover takes up to 1 ms longer. After one, no request is served until every 
 available stripes served. While a destination's client waits and its shards are unreachable, the source stalls for 3 s in
 every 13.
 
-A destination that loses its shards with requests in flight still keeps the lease until it is detached, because those
-requests could take effect after the source's.
+A destination that loses its shards with requests in flight cannot return the lease, because those requests could take
+effect after the source's. [The leader fences it](bug-handover-waits-for-stuck-request.md).
 
 ## Tests
 

@@ -27,12 +27,13 @@ a restarted agent could name, and which the next repair's views carried. A resto
 - A restore forgets the holder of a volume that nobody has claimed. It keeps the attachment, because the host may only be
   down, and no longer reopens one that the backup has as ended.
 
-## What remains
+## Later fixes
 
 Forgetting that holder was [a bug of its own](bug-restore-detaches-volume-of-silent-host.md), and is fixed.
 
-A host that a repair has already suspended sends nothing to the shards. If it is released after that, its requests wait
-until it reaches a controller, and fail then.
+A host that a repair had already suspended sent nothing to the shards. If it was released after that, its requests waited
+until it reached a controller. It now opens one stripe's channels every 5 s, and the replies have the members' promises. Starting
+a takeover with the old lease would have found the same, but could reuse that lease's views.
 
 ## Cost
 
@@ -43,5 +44,5 @@ repaired since, as the manual always said.
 
 `AttachmentsTest.VolumeStaysAttachedAfterARepairHasTakenItsLease`, `RestartResumesNeitherAReleasedNorADetachedAttachment`
 and `RepairAfterAReleaseDoesNotNameTheReleasedAttachment`, and `test_volume_detached_after_the_backup_is_rolled_back`.
-What remains is shown by the expected failure
+The suspended host is in
 `AttachmentTest.ReleaseFailsTheRequestsOfASuspendedHolderThatReachesNoController`.

@@ -43,6 +43,10 @@ class RequestPipeline final : public qos::ScheduledRequest,
   std::uint32_t get_request_count() const { return request_count_; }
   std::uint64_t get_overlap_comparison_count() const { return overlaps_.get_comparison_count(); }
   bool is_idle() const { return request_count_ == 0; }
+  // Returns whether a request has waited longer than `timeout` for others than its own caps.
+  bool has_overdue_request(Duration timeout) const {
+    return !issued_.empty() && estimate_queue_time(issued_.front().timeline) > timeout;
+  }
   // Schedules `timer` when the pipeline next becomes idle.
   void set_idle_timer(Timer& timer) { idle_timer_ = &timer; }
   // Marks the incomplete writes and trims, and schedules `timer` when none of them remains.

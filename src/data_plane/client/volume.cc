@@ -18,6 +18,10 @@ constexpr Duration kLeaseRequestDelay = 10s;
 // requests for kAdmissionTime. Otherwise two busy hosts would only exchange the lease.
 constexpr Duration kRetryTimeout = 100ms;
 constexpr Duration kAdmissionTime = 2ms;
+// While a request is older than this, the holder cannot hand over, and so refuses no other.
+constexpr Duration kDrainTimeout = 3s;
+// A suspended holder asks the members of one stripe this often whether it has been replaced.
+constexpr Duration kFencingQueryInterval = 5s;
 // A third of the time after which the controller gives a snapshot up.
 constexpr Duration kMarkerDelayMax = 10s;
 
@@ -71,6 +75,7 @@ void LeasedVolume::start_lease(const wire::Lease& lease) {
 void LeasedVolume::stop_lease(bool is_standby) {
   for (Holder& holder : holders_) holder.stop();
   suspension_ = {holder_name_, is_standby};
+  fencing_query_time_ = kNever;
   marker_deadline_.reset();
   is_awaiting_takeover_ |= is_standby;
   if (is_standby) has_refused_request_ = false;
@@ -102,8 +107,10 @@ Status LeasedVolume::submit(Request& request) {
     if (!is_delayed && !std::exchange(has_refused_request_, true)) on_stripe_change();
     return {StatusCode::kBusy, kHandoverRetryDelay};
   }
-  if (is_handover_requested_ && handover_time_ == kImmediately)
+  if (is_handover_requested_ && handover_time_ == kImmediately &&
+      !pipeline_.has_overdue_request(kDrainTimeout)) {
     return {StatusCode::kBusy, kHandoverRetryDelay};
+  }
   if (std::exchange(has_refused_request_, false)) on_stripe_change();
   return pipeline_.submit(request);
 }
@@ -202,6 +209,7 @@ void LeasedVolume::advance_state() {
     stop(VolumeState::kFenced, StatusCode::kFenced);
   } else if (suspension_) {
     suspension_->has_requests = state_ == VolumeState::kStandby && has_refused_request_;
+    if (!suspension_->is_standby) step_fencing_query();
   } else {
     step_snapshot();
     step_lease();
@@ -226,6 +234,17 @@ void LeasedVolume::check_fencing() {
     is_fenced_ |= wire::get_attach_epoch(holder.get_fencing_view_id()) != report_.attach_epoch;
     if (!suspension_) stop_lease(/*is_standby=*/false);
   }
+}
+
+// Without a controller, only the members can tell that another client has attached the volume.
+void LeasedVolume::step_fencing_query() {
+  const TimePoint now = context_.timers.get_time();
+  if (now >= fencing_query_time_) {
+    holders_[fencing_query_count_++ % holders_.size()].query_promises();
+    fencing_query_time_ = kNever;
+  }
+  fencing_query_time_ = std::min(fencing_query_time_, now + kFencingQueryInterval);
+  context_.timers.schedule(timer_, fencing_query_time_);
 }
 
 void LeasedVolume::step_lease() {

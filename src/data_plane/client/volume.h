@@ -44,6 +44,7 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   void set_exclusive_time(TimePoint time);
   void advance_state();
   void check_fencing();
+  void step_fencing_query();
   void step_lease();
   void step_handover();
   void continue_detach();
@@ -79,6 +80,8 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   std::vector<std::uint64_t> granted_sizes_bytes_;  // By stripe.
   Duration detach_timeout_{};
   std::optional<TimePoint> detach_deadline_;
+  TimePoint fencing_query_time_ = kNever;  // kNever until step_fencing_query sets it.
+  std::size_t fencing_query_count_ = 0;
   bool is_flushing_ = false;
   wire::LeaseReport report_;
 };

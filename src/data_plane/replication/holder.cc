@@ -187,6 +187,12 @@ void Holder::stop() {
   group_.disconnect();
 }
 
+void Holder::query_promises() {
+  KEEL_ASSERT(state_ == State::kStopped);
+  group_.disconnect();
+  group_.connect();
+}
+
 void Holder::set_state(State state) {
   using enum State;
   KEEL_ASSERT(state != kTakingOver && (state_ < kFenced || state >= state_));
@@ -549,6 +555,7 @@ void Holder::handle_view_refusal(const MemberLink& link, const wire::FrameHeader
 }
 
 void Holder::on_reset(MemberLink& link) {
+  if (state_ == State::kStopped) return;
   combined_reads_.handle_reset(link);
   if (takeover_) takeover_->handle_reset(link);
   repair_.handle_reset(link);
@@ -559,7 +566,7 @@ void Holder::on_reset(MemberLink& link) {
 
 void Holder::on_fenced(ViewId promised_view_id) {
   fencing_view_id_ = std::max(fencing_view_id_, promised_view_id);
-  set_state(State::kFenced);
+  set_state(std::max(state_, State::kFenced));
   observer_.on_stripe_change();
 }
 

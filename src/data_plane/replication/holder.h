@@ -86,6 +86,8 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
 
   // Closes the channels and forgets all operations, without completing them.
   void stop();
+  // After stop(), opens the channels again, only so that the replies update get_fencing_view_id.
+  void query_promises();
 
  private:
   enum class State : std::uint8_t {

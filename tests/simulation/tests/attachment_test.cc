@@ -185,10 +185,8 @@ TEST_F(AttachmentTest, ReleaseFailsTheRequestsOfASuspendedHolderThatReachesNoCon
       [&](const auto& logic) { return controller::plan_release(logic.state, holder_name); });
   write(attach(h2_), kX);
   cluster_.run_for(60s);
-  const bool has_completed = outcome->has_value();
-  heal(h1_.get_host(), kControllerHost);
-  ASSERT_EQ(wait_for_outcome(outcome).code, StatusCode::kFenced);
-  test::expect_known_issue([&] { EXPECT_TRUE(has_completed); });
+  ASSERT_TRUE(outcome->has_value());
+  EXPECT_EQ(wait_for_outcome(outcome).code, StatusCode::kFenced);
 }
 
 TEST_F(AttachmentTest, HolderResumesAfterARepairThatARestoreHasLost) {

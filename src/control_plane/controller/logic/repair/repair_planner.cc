@@ -26,6 +26,10 @@ constexpr std::size_t kVisitedVolumeCountMax = 1000;
 constexpr Duration kHandoverTimeout = 6s;
 // A destination that has reported, but not handed over, is asked again after this long.
 constexpr Duration kHandoverQueryDelay = 1s;
+// The source waits this long for a destination that reports but reaches no quorum. That exceeds
+// kHeartbeatAgeMax, so a failure of the nodes themselves shows before, whatever node_timeout is.
+constexpr Duration kPartitionTimeout = 4s;
+constexpr Duration kHeartbeatAgeMax = 3s;
 
 bool is_holder_active(const Context& context, const VolumeRecord& volume, Duration timeout) {
   const auto is_recent = [&](const HolderSilence& silence) {
@@ -41,10 +45,24 @@ bool is_holder_active(const Context& context, const VolumeRecord& volume, Durati
   });
 }
 
+// Returns whether the holder reports a stripe as unavailable although all its members are up.
+bool is_holder_partitioned(const Context& context, const VolumeRecord& volume) {
+  const auto is_up = [&](const Member& member) {
+    const StoreEntry& store = context.state.get_store(member.store_id);
+    return context.is_up(store) && context.now - *store.heartbeat_time < kHeartbeatAgeMax;
+  };
+  return volume.lease.holder_kind == HolderKind::kClient &&
+         std::ranges::any_of(volume.stripes, [&](const StripeRecord& stripe) {
+           return !stripe.is_available && !stripe.full_member_id &&
+                  std::ranges::all_of(stripe.members, is_up);
+         });
+}
+
 // Returns the changed volume if the source of a live migration has waited for `elapsed` without an
-// answer.
+// answer, or for `partition_duration` while the destination reached no quorum.
 std::optional<VolumeRecord> plan_return_to_source(const Context& context,
-                                                  const VolumeRecord& volume, Duration elapsed) {
+                                                  const VolumeRecord& volume, Duration elapsed,
+                                                  Duration partition_duration) {
   const LeaseRecord& lease = volume.lease;
   if (!lease.standby || !lease.standby->is_source || !lease.standby->has_requests ||
       lease.get_last_epoch() == kLeaseEpochMax) {
@@ -52,11 +70,13 @@ std::optional<VolumeRecord> plan_return_to_source(const Context& context,
   }
   VolumeRecord changed = volume;
   const bool is_client = lease.holder_kind == HolderKind::kClient;
-  if (is_client && !std::exchange(changed.lease.is_report_requested, true))
-    return elapsed < kHandoverQueryDelay ? std::nullopt : std::optional{changed};
-  if (elapsed < kHandoverTimeout ||
-      (is_client && is_holder_active(context, volume, kHandoverTimeout)))
-    return std::nullopt;
+  if (partition_duration < kPartitionTimeout) {
+    if (is_client && !std::exchange(changed.lease.is_report_requested, true))
+      return elapsed < kHandoverQueryDelay ? std::nullopt : std::optional{changed};
+    if (elapsed < kHandoverTimeout ||
+        (is_client && is_holder_active(context, volume, kHandoverTimeout)))
+      return std::nullopt;
+  }
   end_attachment(changed, /*is_releasable=*/false);
   return changed;
 }
@@ -90,8 +110,11 @@ RepairPlan RepairPlanner::plan_repairs(const Context& context) {
       stalls_.record_lease_wait(context, volume_id);
     }
     if (is_contended(state, volume)) continue;
-    if (!changed)
-      changed = plan_return_to_source(context, volume, context.get_observed_time(progress.since));
+    if (!changed) {
+      changed = plan_return_to_source(
+          context, volume, context.get_observed_time(progress.since),
+          context.get_observed_time(progress.partition_time.value_or(context.now)));
+    }
     if (volume.is_snapshot_pending &&
         context.get_observed_time(progress.snapshot_time) >= api::kSnapshotTimeout) {
       deletion = plan_snapshot_deletion(context.with_tenant(volume.tenant), volume_id,
@@ -176,6 +199,11 @@ RepairPlanner::Progress RepairPlanner::update_progress(const Context& context,
   const auto entry = progress_.find(volume.volume_id);
   Progress progress = entry == progress_.end() ? Progress{observation, context.now} : entry->second;
   progress.is_stopped &= progress.observation.epoch == lease.epoch;
+  const bool is_partitioned = lease.is_handover_requested() &&
+                              progress.observation.epoch == lease.epoch &&
+                              is_holder_partitioned(context, volume);
+  progress.partition_time =
+      is_partitioned ? std::optional{progress.partition_time.value_or(context.now)} : std::nullopt;
   if (std::exchange(progress.observation, observation) != observation) progress.since = context.now;
   if (volume.is_snapshot_pending) {
     progress.snapshot_epoch = lease.epoch;

@@ -52,6 +52,8 @@ class RepairPlanner {
     SnapshotId snapshot_id{};
     TimePoint snapshot_time;
     LeaseEpoch snapshot_epoch{};
+    // Since when the source of a live migration has waited for a destination without its shards.
+    std::optional<TimePoint> partition_time{};
   };
 
   // Returns the volumes that are held for repair or have a pending snapshot, and the next ones of
