@@ -57,6 +57,17 @@ def test_refusal_outlasts_a_rollback_and_leaves_the_volume_free(
     run_on_second_host("volume", "attach", "data")
 
 
+def test_refusal_after_a_rollback_keeps_the_holder(cluster, start_client, run_on_second_host):
+    cluster.create_volume("data", "1MiB")
+    cluster.run_keel("snapshot", "create", "data@first")
+    client = start_client()
+    cluster.detach_volume("data")
+    cluster.run_keel("volume", "rollback", "data@first")
+    run_on_second_host("volume", "attach", "data")
+    check_attach_is_refused(cluster, client, "--force")
+    assert "second-host" in cluster.query_json("volume", "show", "data").get("holder", "")
+
+
 def test_fenced_client_continues_only_with_permission(cluster, start_client, run_on_second_host):
     cluster.create_volume("data", "1MiB")
     client = start_client()

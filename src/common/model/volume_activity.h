@@ -62,6 +62,10 @@ struct VolumeActivity {
   // accounts for the most time of those round trips.
   std::uint64_t slow_round_trip_count = 0;
   std::optional<MemberDelay> slowest_member;
+  // The volume's own caps have held back its requests for most of the interval, or at its end.
+  bool is_waiting_for_cap = false;
+
+  bool is_stalled() const { return request_count == 0 && !is_waiting_for_cap; }
 
   // Extends the interval by the one that follows it. Each p99 becomes the higher of the two.
   void append(const VolumeActivity& next) {
@@ -74,6 +78,7 @@ struct VolumeActivity {
     slow_round_trip_count += next.slow_round_trip_count;
     if (next.slowest_member) add_member_delay(*next.slowest_member);
     pending_request_count = next.pending_request_count;
+    is_waiting_for_cap = next.is_waiting_for_cap;
     read_p99_us = std::max(read_p99_us, next.read_p99_us);
     write_p99_us = std::max(write_p99_us, next.write_p99_us);
     for (const auto field : kStageFields) times.*field += next.times.*field;

@@ -70,7 +70,11 @@ IntervalSummary summarize_interval(const VolumeActivity& activity, const qos::Se
                           .read_p99_us = activity.read_p99_us,
                           .write_p99_us = activity.write_p99_us,
                           .slow_round_trip_count = activity.slow_round_trip_count};
-  if (activity.request_count == 0) return summary;
+  if (activity.request_count == 0) {
+    // Only the bandwidth cap holds back one request for a whole interval.
+    if (!activity.is_stalled()) summary.bottleneck = Bottleneck::kBandwidthCap;
+    return summary;
+  }
   for (const auto field : kStageFields) {
     summary.mean_latency.*field = activity.times.*field / activity.request_count;
   }

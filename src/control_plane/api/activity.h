@@ -23,7 +23,7 @@ enum class Bottleneck : std::uint8_t {
   kShardQueue,
   kMedia,
   kFailover,
-  kStalled,  // The volume has requests, and has completed none.
+  kStalled,  // The volume has requests, has completed none, and is not at its cap.
 };
 
 // Returns the value in snake case, such as "iops_cap".

@@ -29,7 +29,7 @@ KEEL_JSON_FIELDS(VolumeInfo, name, tenant, volume_id, size_bytes, tier, qos, p99
                  stripe_count, health, holder, is_held_for_repair, lease_epoch, overrides,
                  pending_allocation, is_update_pending, origin, snapshot_count, attach_epoch,
                  standby_holder, host_names, predecessors, successor, stripes, standby_attach_epoch,
-                 source_holder);
+                 source_holder, lineage_id);
 KEEL_JSON_FIELDS(VolumePage, volumes, next_start_after);
 
 KEEL_JSON_FIELDS(MeteredVolume, name, tenant, volume_id, tier, size_bytes, reservation_iops,
@@ -56,7 +56,7 @@ KEEL_JSON_FIELDS(ShardFault, node_name, shard_index, cause, slow_round_trip_coun
                  mean_round_trip_us);
 KEEL_JSON_FIELDS(VolumeActivity, duration_us, request_count, transferred_bytes, busy_count,
                  pending_request_count, read_p99_us, write_p99_us, times, budgeted_request_count,
-                 slow_request_count, slow_round_trip_count, slowest_member);
+                 slow_request_count, slow_round_trip_count, slowest_member, is_waiting_for_cap);
 KEEL_JSON_FIELDS(IntervalSummary, age_ms, iops, bytes_per_second, busy_per_second,
                  pending_request_count, read_p99_us, write_p99_us, mean_latency, bottleneck,
                  slow_round_trip_count, faults);

@@ -170,6 +170,7 @@ struct VolumeInfo {
   std::vector<StripeInfo> stripes;                 // Empty in a VolumePage.
   std::optional<LeaseEpoch> standby_attach_epoch;  // The attach_epoch of standby_holder.
   std::optional<std::string> source_holder;        // Of a live migration: holder or standby_holder.
+  std::optional<VolumeId> lineage_id;              // The volume_id before the first rollback.
 };
 
 // The volumes that a listing covers.

@@ -50,6 +50,7 @@ void VolumeAccounting::record_service(RequestTimeline& timeline,
   const TimePoint now = timers_.get_time();
   RequestTimes& times = timeline.times;
   timeline.service_end_time = now;
+  ++service_count_;
 
   // An attempt in an earlier view is part of the failover.
   const TimePoint send_time = std::clamp(last_piece.send_time, view_start_time, now);
@@ -105,6 +106,7 @@ void VolumeAccounting::record_completion(const Request& request, const RequestTi
 // The first interval after an idle time lasts from half a second to one and a half.
 void VolumeAccounting::start_interval() {
   interval_start_ = timers_.get_time();
+  interval_start_gate_wait_ = get_gate_wait();
   const TimePoint latest_end = interval_start_ + kInterval * 3 / 2;
   timers_.schedule(interval_timer_,
                    latest_end - (latest_end.time_since_epoch() - interval_offset_) % kInterval);
@@ -134,7 +136,11 @@ void VolumeAccounting::finish_interval() {
                 .media_us = get_us(&RequestTimes::media),
                 .failover_us = get_us(&RequestTimes::failover)},
       .budgeted_request_count = std::exchange(budgeted_request_count_, 0),
-      .slow_request_count = std::exchange(slow_request_count_, 0)};
+      .slow_request_count = std::exchange(slow_request_count_, 0),
+      // Requests that a shard does not answer fill the windows, and then none reaches the gate.
+      .is_waiting_for_cap =
+          service_count_ > totals_.request_count ||
+          2 * (get_gate_wait() - interval_start_gate_wait_) > timers_.get_time() - interval_start_};
   for (const auto& [member_id, delay] : member_delays_) {
     activity.slow_round_trip_count += delay.request_count;
     activity.add_member_delay(delay);

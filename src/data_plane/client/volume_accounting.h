@@ -67,6 +67,7 @@ class VolumeAccounting {
   TimePoint view_start_time_;
   VolumeStatistics totals_;
   std::uint64_t arrival_count_ = 0;
+  std::uint64_t service_count_ = 0;
 
   // Intervals end at this offset into a second, so that a core does not finish all its volumes' at
   // once.
@@ -74,6 +75,7 @@ class VolumeAccounting {
   Timer interval_timer_{[this] { finish_interval(); }};
   TimePoint interval_start_;
   VolumeStatistics interval_start_totals_;
+  Duration interval_start_gate_wait_{};
   Duration p99_budget_{};
   IntervalHistogram read_latency_;
   IntervalHistogram write_latency_;

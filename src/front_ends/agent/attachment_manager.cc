@@ -368,6 +368,9 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
   // These come first, because a forced attach must not fence a holder and then be refused.
   if (volume_id && !is_continued) check_former_clients(volume_name, *volume_id, options);
   const auto volume = lease_client_.find_volume(volume_name);
+  // After a rollback, the volume has the socket of another identifier.
+  if (volume && volume->lineage_id && !is_continued)
+    check_former_clients(volume_name, *volume->lineage_id, options);
   CoreBooking booking =
       admission_.admit_volume(volume ? volume->qos.reservation_iops : 0, options.protocol,
                               previous ? previous->get_core_share() : std::nullopt);
@@ -376,7 +379,7 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
   const wire::Lease lease = lease_client_.acquire_lease(volume_name, volume_id, options);
   if (!lock) lock.emplace(*this, lease.volume_id);
   try {
-    // Only the lease shows that a rollback has given the volume the socket of another identifier.
+    // A controller of an earlier release has the lineage_id only in the lease.
     if (lease.lineage_id && !is_continued)
       check_former_clients(volume_name, *lease.lineage_id, options);
     // A fenced TCP client could reconnect with the key.

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "control_plane/controller/logic/monitoring/promise_monitor.h"
-#include "support/known_issue.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -31,7 +30,6 @@ class CapWaitReportTest : public testing::Test {
     }
   }
 
- private:
   TestCluster cluster_;
   TestClient client_{cluster_, TestCluster::make_lease(1, kSettings)};
 };
@@ -43,7 +41,15 @@ TEST_F(CapWaitReportTest, SmallRequestsAtTheCapAreNoStall) {
 
 TEST_F(CapWaitReportTest, OneLargeRequestAtTheCapIsNoStall) {
   ASSERT_NO_FATAL_FAILURE(write_volume(6 << 20));
-  test::expect_known_issue([&] { expect_no_stall(); });
+  expect_no_stall();
+}
+
+TEST_F(CapWaitReportTest, LargeRequestWithoutItsShardsIsAStall) {
+  for (const std::uint32_t node_index : {0, 1}) cluster_.kill_node(node_index);
+  ASSERT_TRUE(client_.submit(Operation::kWrite, 0, 6 << 20).is_ok());
+  cluster_.loop.run_for(4s);
+  EXPECT_EQ(api::summarize_interval(client_.activities.back(), kSettings).bottleneck,
+            api::Bottleneck::kStalled);
 }
 
 }  // namespace

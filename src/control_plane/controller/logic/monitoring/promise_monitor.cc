@@ -61,7 +61,7 @@ void PromiseMonitor::record_interval(const VolumeActivity& activity, const qos::
     sum = sum * decay_factor + (is_counted ? amount : 0);
   };
   const Interval interval{activity, qos, p99_budget_us};
-  stalled_seconds_ = activity.request_count == 0 ? stalled_seconds_ + interval.seconds : 0;
+  stalled_seconds_ = activity.is_stalled() ? stalled_seconds_ + interval.seconds : 0;
   update_sum(over_cap_seconds_, interval.is_over_cap(), interval.seconds);
   update_sum(under_reservation_seconds_, interval.is_under_reservation(), interval.seconds);
   update_sum(request_count_, interval.is_well_behaved(), activity.budgeted_request_count);
