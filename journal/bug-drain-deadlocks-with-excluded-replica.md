@@ -17,9 +17,15 @@ other candidate is cancelled only once that move has a destination.
 replica could choose that store again at once, in an endless series of transactions. The stalled drain makes that likely.
 Such a move now prefers other stores, uses that one as the last choice, and is planned again if it stalls itself.
 
+**A third mistake.** With these fixes, the script's variant with a full store still failed. The full replica moved, and the
+drain's candidate was then placed on the store that it had left. Placement looked only at bookings, which say nothing if
+space is overcommitted or other files fill the file system. The candidate never stalled, because it kept pulling a few
+blocks. Replacements and moves now need the free space for the replica, and a candidate or a destination on a store that
+has filled up is cancelled. A volume that shares blocks needs only some free space, because the target may have the rest.
+
 **Rejected.** Moving the excluded replica whenever a drain has stalled. A long resync looks the same.
 
 **Cost.** The drain's copy starts again. A replica that only its holder finds slow, such as behind a bad link, is not
 moved; the status reports the stalled repair, and a drain of that node now goes first.
 
-**Tests.** `ExcludedReplicaTest`, for a drained replica and a drained witness.
+**Tests.** `ExcludedReplicaTest`, for a drained replica and a drained witness, and `FullTargetTest`.

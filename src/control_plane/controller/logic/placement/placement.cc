@@ -6,6 +6,7 @@
 
 #include "common/base/geometry.h"
 #include "common/config/units.h"
+#include "control_plane/controller/logic/repair/full_members.h"
 #include "keel/status.h"
 
 namespace keel::controller {
@@ -260,6 +261,7 @@ const StoreEntry* Placer::plan_move(VolumeRecord& volume, std::size_t stripe_ind
   const auto is_admitted = [&](const Target& option) {
     return &option != &source && is_eligible(*option.store) &&
            has_free_bytes(option, search.demand, 0) &&
+           has_space_for_copy(context_.state, *option.store, volume, stripe, slot) &&
            (may_exceed_iops || has_free_iops(option, search.demand));
   };
   const FamilyKey family_key = make_family_key(volume, stripe_index, slot);
@@ -305,7 +307,11 @@ std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
   const auto get_freed_bytes = [&](const Target& option) {
     return option.store == replaced_store ? search.demand.bytes : 0;
   };
+  const auto fits_copy = [&](const Target& option) {
+    return has_space_for_copy(context_.state, *option.store, volume, stripe, slot);
+  };
   const auto is_admitted = [&](const Target& option) {
+    if (!fits_copy(option)) return false;
     return is_booked(option) || (has_free_bytes(option, search.demand, get_freed_bytes(option)) &&
                                  has_free_iops(option, search.demand) &&
                                  is_failover_admitted(volume, stripe, slot, *option.store));
@@ -318,7 +324,7 @@ std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
   const bool may_overbook = is_urgent && find_target(search, is_admitted) == nullptr;
   const auto has_capacity = [&](const Target& option) {
     if (excluded_store_ids.contains(option.store->get_id())) return false;
-    return may_overbook ? has_space(option) : is_admitted(option);
+    return may_overbook ? has_space(option) && fits_copy(option) : is_admitted(option);
   };
   const auto is_ready = [&](const Target& option) {
     return can_receive_copy(option, slot) && has_capacity(option);
@@ -332,7 +338,7 @@ std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
                        : find_target(search, is_ready);
   if (target == nullptr) {
     const auto lacks_only_iops = [&](const Target& option) {
-      return has_free_bytes(option, search.demand, get_freed_bytes(option)) &&
+      return has_free_bytes(option, search.demand, get_freed_bytes(option)) && fits_copy(option) &&
              is_failover_admitted(volume, stripe, slot, *option.store, /*may_exceed_iops=*/true);
     };
     if (find_target(search, has_capacity) != nullptr) return std::nullopt;

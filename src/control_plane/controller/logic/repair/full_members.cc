@@ -2,6 +2,7 @@
 
 #include "control_plane/controller/logic/repair/maintenance.h"
 #include "control_plane/controller/logic/repair/replacement.h"
+#include "control_plane/controller/logic/volumes/clones.h"
 #include "data_plane/shard/space_limits.h"
 
 namespace keel::controller {
@@ -32,6 +33,16 @@ bool is_nearly_full(const StoreEntry& store) {
   return heartbeat.used_bytes + free_bytes_min > heartbeat.capacity_bytes;
 }
 
+bool is_refusing_syncs(const StoreEntry& store) { return get_syncable_bytes(store) == 0; }
+
+bool has_space_for_copy(const ClusterState& state, const StoreEntry& store,
+                        const VolumeRecord& volume, const StripeRecord& stripe,
+                        std::uint32_t slot) {
+  // A lost member's own store frees its space, and any store may have the blocks that it shares.
+  if (slot == wire::kWitnessSlot || store.get_id() == stripe.members[slot].store_id) return true;
+  return get_syncable_bytes(store) > (shares_blocks(state, volume) ? 0 : stripe.allocated_bytes);
+}
+
 std::optional<StripeRecord> move_unsyncable_replica(const Context& context,
                                                     const VolumeRecord& volume,
                                                     std::size_t stripe_index, Placer& placer,
@@ -46,7 +57,7 @@ std::optional<StripeRecord> move_unsyncable_replica(const Context& context,
   }
   const StoreEntry& source = context.state.get_store(stripe.members[slot].store_id);
   if (get_urgency(context, source) != Urgency::kNone) return std::nullopt;
-  const bool is_full = get_syncable_bytes(source) == 0;
+  const bool is_full = is_refusing_syncs(source);
   const auto is_leaving = [&](const Member& member) {
     return get_member_urgency(context, member) != Urgency::kNone;
   };

@@ -7,6 +7,13 @@ namespace keel::controller {
 // Returns whether the store refuses writes for lack of space, or is about to.
 bool is_nearly_full(const StoreEntry& store);
 
+// Returns whether the store refuses syncs for lack of space.
+bool is_refusing_syncs(const StoreEntry& store);
+// Returns whether the store has the free space for a copy of the member in `slot`. Its bookings do
+// not tell, if space is overcommitted or other files have filled its file system.
+bool has_space_for_copy(const ClusterState& state, const StoreEntry& store,
+                        const VolumeRecord& volume, const StripeRecord& stripe, std::uint32_t slot);
+
 // A stale replica in a full store cannot catch up, so the stripe would stay degraded, and stop at
 // the next failure. Neither can one on a slow device, which is left to the rebalancer unless the
 // drain or the move of another member waits for it. Returns the stripe with a destination for that

@@ -23,8 +23,13 @@ const Member* find_conflicting_member(const ClusterState& state, const StripeRec
   return nullptr;
 }
 
-// Returns whether a store can no longer be expected to receive a member.
-bool is_unsuitable(const Context& context, const StoreEntry& store) {
+// Returns whether a store can no longer be expected to receive the member in `slot`.
+bool is_unsuitable(const Context& context, StoreId store_id, const StripeRecord& stripe,
+                   std::uint32_t slot) {
+  const StoreEntry& store = context.state.get_store(store_id);
+  if (slot != wire::kWitnessSlot && store_id != stripe.members[slot].store_id &&
+      is_refusing_syncs(store))
+    return true;
   return get_urgency(context, store) != Urgency::kNone || is_in_maintenance(store) ||
          context.has_timed_out(store.heartbeat_time, context.policy.holder_timeout);
 }
@@ -33,7 +38,7 @@ bool is_destination_obsolete(const Context& context, const StripeRecord& stripe,
                              std::uint32_t slot) {
   const std::optional<StoreId> destination = stripe.members[slot].destination;
   if (!destination) return false;
-  if (is_unsuitable(context, context.state.get_store(*destination))) return true;
+  if (is_unsuitable(context, *destination, stripe, slot)) return true;
   // The moves that this one waits for must lead to a free failure domain, and not form a cycle.
   for (std::uint32_t count = 0; count < wire::kMemberCount; ++count) {
     const Member* conflicting = find_conflicting_member(context.state, stripe, slot);
@@ -78,8 +83,7 @@ std::optional<std::uint32_t> choose_slot(const Context& context, const StripeRec
 bool is_candidate_obsolete(const Context& context, const VolumeRecord& volume,
                            const StripeRecord& stripe) {
   const auto& [member, replaced_slot] = *stripe.candidate;
-  if (member.is_lost || is_unsuitable(context, context.state.get_store(member.store_id)))
-    return true;
+  if (member.is_lost || is_unsuitable(context, member.store_id, stripe, replaced_slot)) return true;
   const Member& replaced = stripe.members[replaced_slot];
   Urgency urgency = get_member_urgency(context, replaced);
   // A failed shard opens its store again at every retry. After one return, a resync is the shorter
