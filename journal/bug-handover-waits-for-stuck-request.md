@@ -18,5 +18,6 @@ shards' `holder_silences` do not serve as evidence here: each report of the dest
 miss its 8 s, because the destination first has to notice the loss.
 
 **What remains.** If a member of every such stripe is down too, the leader cannot tell the destination's fault from the stripe's, and the source waits.
+The expected failure `SourceContinuesWhileANodeIsDown` shows it.
 
 **Tests.** `HandoverTest.RequestThatCannotCompleteDoesNotBlockOtherStripes` and `PartitionedDestinationTest`.

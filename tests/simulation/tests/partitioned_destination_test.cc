@@ -1,6 +1,7 @@
 // The destination of a live migration has the lease and a read in flight, and loses its shards.
 
 #include "simulation/tests/script_fixture.h"
+#include "support/known_issue.h"
 
 namespace keel::simulation {
 namespace {
@@ -26,6 +27,18 @@ TEST_F(PartitionedDestinationTest, SourceContinuesWithinEightSeconds) {
   EXPECT_LE((context_.loop.get_time() - failure_time) / 1ms, 8000);
   write(source_, kX);
   wait_until([&] { return destination_.is_finished(); });
+}
+
+TEST_F(PartitionedDestinationTest, SourceContinuesWhileANodeIsDown) {
+  w_.set_paused(true);
+  for (const SimulatedNode& node : cluster_.get_nodes()) partition(h2_.get_host(), node.get_host());
+  destination_.submit_probing_read();
+  const PendingOutcome outcome = start_request(source_, Operation::kRead, kX);
+  cluster_.run_for(8s);
+  const bool has_completed = outcome->has_value();
+  w_.set_paused(false);
+  ASSERT_EQ(wait_for_outcome(outcome).code, StatusCode::kOk);
+  test::expect_known_issue([&] { EXPECT_TRUE(has_completed); });
 }
 
 TEST_F(PartitionedDestinationTest, OutageOfTheNodesFencesNoHost) {
