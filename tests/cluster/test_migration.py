@@ -55,6 +55,8 @@ def test_cancelled_migration_leaves_the_source_working(
 
 
 def test_migration_survives_a_node_failure_and_restarts_of_the_source(cluster, source, destination):
+    # A first view that has left out a late replica needs no failover.
+    cluster.wait_until_healthy()
     cluster.run_dev("kill", cluster.get_stripe_nodes("data")[0])
     source.verify_volume()
     wait_for_agent_log(cluster, "a volume has failed over")
