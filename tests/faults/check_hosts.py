@@ -1,11 +1,18 @@
 #!/usr/bin/python3
 """Judges the directories of record_host.py, and prints the counts, figures and violations as JSON.
 
-    check_hosts.py FIRST_HOST_DIRECTORY SECOND_HOST_DIRECTORY
+    check_hosts.py --strict --repair-delay 600 FIRST_HOST_DIRECTORY SECOND_HOST_DIRECTORY
 
 Merges the histories of each volume in the order of the first host's clock, and checks the result,
 VOLUME.merged in the first directory, with check_history.py. Its host 0 is the volume's first
 holder. Each figure is a ratio to its bound, followed by the count of its requests or windows.
+
+--strict adds the rules of run_faults.py and check_promises.py:
+
+  * A connection may close only if it was open while its host may have lacked the lease, or between
+    that host's commands `agent_stopping` and `agent_stopped`. Otherwise its error is ECONNRESET.
+  * No request takes over 60 s beyond --repair-delay, so no fault may last nearly that long.
+  * If load phases ran, each of P3 to P6 has been judged.
 """
 
 import argparse
@@ -20,7 +27,7 @@ from pathlib import Path
 import check_load
 import record_host
 from check_history import check_history
-from promises import Promise, Violation
+from promises import Promise, Violation, check_longest_request
 
 CLOCK_WINDOW_SECONDS = 10
 
@@ -59,27 +66,66 @@ def read_fields(*paths):
     return [line.split() for path in paths for line in path.read_text().splitlines()]
 
 
-def convert_events(lines, host, convert_time):
+def list_periods(events, begin_event):
+    """Returns the start and end times from `begin_event` until the next different event."""
+    periods = []
+    for seconds, event in events:
+        is_open = periods and periods[-1][1] == math.inf
+        if event == begin_event and not is_open:
+            periods.append([float(seconds), math.inf])
+        elif event != begin_event and is_open:
+            periods[-1][1] = float(seconds)
+    return periods
+
+
+def has_overlap(periods, start_time, end_time):
+    return any(start <= end_time and start_time <= end for start, end in periods)
+
+
+def list_agent_stops(directory):
+    return list_periods(read_fields(*directory.glob("agent_stops.log")), "agent_stopping")
+
+
+def list_disconnect_periods(directories, volume, host, clock):
+    """Returns the periods, on the first host's clock, in which connections of `host` may close."""
+    convert_times = [float, clock.convert_time]
+    attach_events = [(-math.inf, "attaching")] * (host != record_host.get_first_holder(volume))
+    for index, directory in enumerate(directories):
+        attach_events += [
+            (convert_times[index](float(time_text)), event)
+            for time_text, event, _ in read_fields(*directory.glob(f"{volume}.attaches.history"))
+            if event == "attaching" or index == host]
+    return list_periods(sorted(attach_events), "attaching") + [
+        list(map(convert_times[host], period)) for period in list_agent_stops(directories[host])]
+
+
+def convert_events(lines, host, convert_time, disconnect_periods):
     """Yields the time and the fields of one client's events. Its start ends only its requests."""
-    pending_ids = {}
+    send_times = {}
     for time_text, event, *fields in lines:
         seconds = convert_time(float(time_text))
         if event == "start":
-            yield from ((seconds, "error", request_id, "ENOTCONN") for request_id in pending_ids)
-            pending_ids.clear()
+            yield from ((seconds, "error", request_id, "ENOTCONN") for request_id in send_times)
+            send_times.clear()
             continue
         if event == "send":
-            fields[1] = pending_ids[fields[0]] = str(host)
+            fields[1], send_times[fields[0]] = str(host), time_text
         elif event in ("attaching", "attached"):
             fields = [str(host)]
         elif event in ("ok", "error"):
-            del pending_ids[fields[0]]
+            send_time = send_times.pop(fields[0])
+            if event == "error" and fields[1] == "ENOTCONN":
+                open_time = convert_time(float(fields.pop() if len(fields) > 2 else send_time))
+                if not has_overlap(disconnect_periods, open_time, seconds):
+                    fields[1] = "ECONNRESET"
         yield seconds, event, *fields
 
 
-def merge_histories(directories, volume, clock):
+def merge_histories(directories, volume, clock, is_strict=False):
+    periods = [list_disconnect_periods(directories, volume, host, clock) if is_strict
+               else [(-math.inf, math.inf)] for host in range(len(directories))]
     streams = [convert_events(read_fields(path), host ^ record_host.get_first_holder(volume),
-                              clock.convert_time if host else float)
+                              clock.convert_time if host else float, periods[host])
                for host, directory in enumerate(directories)
                for pattern in (f"{volume}.*.history", "conditions.history")
                for path in sorted(directory.glob(pattern))]
@@ -87,12 +133,12 @@ def merge_histories(directories, volume, clock):
             for seconds, *fields in heapq.merge(*streams, key=lambda event: event[0])]
 
 
-def check_volumes(directories, result):
+def check_volumes(directories, result, is_strict):
     """Yields the violations, and adds counts to `result`."""
     clock = SecondClock(directories)
     result["clock_error_seconds"] = round(clock.error_seconds, 6)
     for volume in record_host.RECORDED_VOLUMES:
-        lines = merge_histories(directories, volume, clock)
+        lines = merge_histories(directories, volume, clock, is_strict)
         (directories[0] / f"{volume}.merged").write_text("".join(lines))
         for name, value in check_history(lines).items():
             if name == "violation":
@@ -110,6 +156,14 @@ def check_copies(directories, result):
     for snapshot, values in digests.items():
         if len(set(values)) > 1:
             yield Violation(Promise.COPIES, f"{snapshot} and its clone had the digests {values}")
+
+
+def check_failed_copies(directories):
+    """Nothing takes a snapshot or a clone from its host, so only an agent stop ends a read."""
+    for directory in directories:
+        for end_time, name, start_time in read_fields(*directory.glob("failed_copies.log")):
+            if not has_overlap(list_agent_stops(directory), float(start_time), float(end_time)):
+                yield Violation(Promise.NO_ERRORS, f"a client of {name} failed at {end_time}")
 
 
 def check_recorders(directories, result):
@@ -140,7 +194,7 @@ def measure_longest_scan(directories):
     return round(max((values[-1] - values[0] for values in times.values()), default=0), 3)
 
 
-def check_phases(directories, result):
+def check_phases(directories, result, is_strict):
     records = collections.defaultdict(dict)
     for path in (path for directory in directories for path in directory.glob("*/*.load")):
         volume_records = records[path.parent.name][path.stem] = check_load.read_records(path)
@@ -179,18 +233,31 @@ def check_phases(directories, result):
     for promise, subject, figure in figures:
         if promise and figure.ratio > 1:
             yield Violation(promise, f"{subject}: {figure.ratio:.3f} times the bound")
+        elif promise and is_strict and not figure.evidence_count:
+            yield Violation(promise, f"unchecked: {subject} has too few requests or windows")
+    if is_strict and alone.ratio > 1:
+        yield Violation(Promise.TAIL_LATENCY, f"unchecked: the p99 without aggressors is "
+                                              f"{alone.ratio:.3f} times the bound")
 
 
 def main():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("directories", nargs=2, type=Path, metavar="DIRECTORY")
-    directories = parser.parse_args().directories
+    parser.add_argument("--strict", action="store_true")
+    parser.add_argument("--repair-delay", type=float, default=0, metavar="SECONDS",
+                        help="the controllers' replacement_timeout, for --strict (default: 0)")
+    options = parser.parse_args()
+    directories = options.directories
     result = {"longest_final_read_seconds": measure_longest_scan(directories)}
-    result["violations"] = [
-        violation.to_json()
-        for check in (check_volumes, check_copies, check_recorders, check_evidence, check_phases)
-        for violation in check(directories, result)]
+    violations = [*check_volumes(directories, result, options.strict),
+                  *check_copies(directories, result), *check_recorders(directories, result),
+                  *check_evidence(directories, result),
+                  *check_phases(directories, result, options.strict)]
+    if options.strict:
+        violations += [*check_failed_copies(directories),
+                       *check_longest_request(result, options.repair_delay)]
+    result["violations"] = [violation.to_json() for violation in violations]
     print(json.dumps(result))
     sys.exit(bool(result["violations"]))
 

@@ -4,6 +4,9 @@ import contextlib
 import enum
 import subprocess
 
+# In addition to the repair delay. The longest fault of run_faults.py lasts about 35 s.
+REQUEST_SECONDS_MAX = 60
+
 
 class Promise(enum.Enum):
     """Each value is a statement, followed by the counts that show how often it was checked."""
@@ -60,6 +63,14 @@ class Violation(Exception):
 
     def to_json(self):
         return {"promise": self.promise.name, "message": str(self)}
+
+
+def check_longest_request(statistics, repair_delay_seconds):
+    """Yields a violation if the `statistics` of check_history.py have too long a request."""
+    request_seconds = statistics.get("longest_request_seconds", 0)
+    if request_seconds > (seconds_max := REQUEST_SECONDS_MAX + repair_delay_seconds):
+        yield Violation(Promise.RECOVERY,
+                        f"a request took {request_seconds} s; expected at most {seconds_max} s")
 
 
 @contextlib.contextmanager

@@ -112,6 +112,7 @@ class Connection:
         self.retry_time = 0.0  # Delays the next connect or request after a failure.
         self.pending_ids = set()
         self.may_close = False  # Refers to the present handle.
+        self.open_time = 0.0  # Likewise. A Unix time.
 
     def maintain(self, now):
         if self.handle and not self.is_open():
@@ -120,6 +121,7 @@ class Connection:
         if not self.handle and now >= self.retry_time:
             self.handle = nbd.NBD()
             self.may_close = False
+            self.open_time = time.time()
             with contextlib.suppress(nbd.Error):
                 self.handle.aio_connect_uri(self.uri)
 
@@ -168,6 +170,11 @@ class Recorder:
     def record_event(self, *fields):
         self.history_file.write(f"{time.time():.6f} {' '.join(map(str, fields))}\n")
 
+    def format_error(self, connection, error_number):
+        if error_number == errno.ENOTCONN and not connection.may_close:
+            error_number = errno.ECONNRESET
+        return errno.errorcode[error_number]
+
     def choose_connection(self, host):
         now = time.monotonic()
         connections = [connection for connection in self.connections
@@ -185,10 +192,8 @@ class Recorder:
         def finish_request(error_number):
             connection.pending_ids.remove(request_id)
             self.awaited_ids.discard(request_id)
-            if error_number == errno.ENOTCONN and not connection.may_close:
-                error_number = errno.ECONNRESET
             if error_number:
-                self.record_event("error", request_id, errno.errorcode[error_number])
+                self.record_event("error", request_id, self.format_error(connection, error_number))
                 connection.retry_time = time.monotonic() + RETRY_DELAY_SECONDS
                 if is_required:
                     self.required_requests.append(request)

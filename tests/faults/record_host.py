@@ -13,11 +13,15 @@ client.toml, and KEEL_HOST_CONFIG the host's.
     outage        Sends writes for 2 s, in which at most one storage node may run. Ends when they
                   have completed. Only for the first host.
     scan          Reads the whole of each recorded volume that this host holds.
+    agent_stopping, agent_stopped
+                  Record that this host's agent may end from now on, and that it has ended. Only for
+                  `check_hosts.py --strict`, and not needed if `record` ends at the same instant.
 """
 
 import argparse
 import contextlib
 import dataclasses
+import errno
 import hashlib
 import itertools
 import json
@@ -121,6 +125,14 @@ def generate_reads(generator, sector_count):
         yield Request("read", sector, BLOCK_SECTORS)
 
 
+class HostRecorder(Recorder):
+    def format_error(self, connection, error_number):
+        """Appends the connection's open time to ENOTCONN: only the checker knows all attaches."""
+        if error_number == errno.ENOTCONN:
+            return f"ENOTCONN {connection.open_time:.6f}"
+        return super().format_error(connection, error_number)
+
+
 class Host:
     def __init__(self, options):
         self.index = options.index
@@ -184,7 +196,7 @@ class Host:
     def open_recorder(self, volume, client):
         # Line-buffered, so that a power loss discards no acknowledgement.
         with open(f"{volume}.{client}.history", "a", buffering=1) as file:
-            yield Recorder(file, argparse.Namespace(
+            yield HostRecorder(file, argparse.Namespace(
                 uris=[self.get_uri(volume)], rate=RANDOM_RATE, depth=16,
                 seed=f"{self.seed}/{self.index}/{file.name}/{file.tell()}"))
 
@@ -223,8 +235,11 @@ class Host:
     def read_copy(self, kind, name, snapshot):
         """Returns the data of `snapshot` or of a clone of it, and records its digest."""
         def try_read():
+            start_time = time.time()
             result = subprocess.run(["nbdcopy", repeat_keel(kind, "attach", name), "-"],
                                     stdout=subprocess.PIPE, timeout=TIMEOUT_SECONDS)
+            if result.returncode != 0:
+                append_event("failed_copies.log", name, f"{start_time:.6f}")
             return result.returncode == 0 and result.stdout
         data = wait_until(try_read, f"a read of {name} succeeds")
         append_event("digests.log", kind, snapshot, hashlib.sha256(data).hexdigest())
@@ -342,7 +357,8 @@ def main():
                         help="both hosts, as `keel cluster init` got them")
     parser.add_argument("--index", type=int, choices=[0, 1], required=True, help="of this host")
     parser.add_argument("--seed", required=True, help="the same for all commands")
-    parser.add_argument("command", choices=["create", "load", "record", "outage", "scan"])
+    parser.add_argument("command", choices=["create", "load", "record", "outage", "scan",
+                                            "agent_stopping", "agent_stopped"])
     parser.add_argument("phase", nargs="?", choices=PHASES)
     options = parser.parse_args()
     host = Host(options)
@@ -354,6 +370,8 @@ def main():
         host.record_clients()
     elif options.command == "outage":
         host.record_outage()
+    elif options.command in ("agent_stopping", "agent_stopped"):
+        append_event("agent_stops.log", options.command)
     else:
         list(ThreadPoolExecutor(len(RECORDED_VOLUMES)).map(host.scan_volume, RECORDED_VOLUMES))
 

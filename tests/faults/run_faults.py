@@ -24,15 +24,13 @@ from fault_cluster import FaultCluster
 from harness import CRASH_PATTERN
 from nemesis import Nemesis, log_event
 from network import Network
-from promises import Promise, Violation, check_promise
+from promises import Promise, Violation, check_longest_request, check_promise
 from snapshot_workload import SnapshotWorkload
 from workload import RecordedVolume, finish_volumes, run_recorder_command
 
 STRIPE_COUNTS = [1, 2, 4, 8]
 # The default rate is within the first two reservations, and slightly above the third.
 TIERS = ["performance", "premium", "standard"]
-# In addition to --repair-delay. The longest fault lasts about 35 s.
-REQUEST_SECONDS_MAX = 60
 
 
 def parse_options():
@@ -150,11 +148,7 @@ def run_faults(options):
     statistics, history_violations = finish_volumes(volumes)
     # A violation in a history also fails the next command to its recorder.
     violations = history_violations or violations
-    request_seconds = statistics.get("longest_request_seconds", 0)
-    if request_seconds > (seconds_max := REQUEST_SECONDS_MAX + options.repair_delay):
-        violations.append(Violation(
-            Promise.RECOVERY,
-            f"a request took {request_seconds} s; expected at most {seconds_max} s").to_json())
+    violations += map(Violation.to_json, check_longest_request(statistics, options.repair_delay))
     if not violations:
         cluster.run_dev("down", "--delete")
     return {"violations": violations, "fault_count": nemesis.fault_counts.total(), **statistics,
