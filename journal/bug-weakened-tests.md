@@ -35,8 +35,22 @@ later by as long as the other replica takes for a write.
 | A failed client of a snapshot or clone was repeated for 180 s | Only if a fault has closed connections meanwhile |
 | Snapshots from before a rollback were deleted before a restore | They stay, and that restore gets the logs |
 
-`check_hosts.py`, for several machines, is unchanged. It accepts any lost connection, does not judge the longest
-request, and exits with 0 if it could not judge P6.
+## Faults on several machines
+
+`check_hosts.py` accepted any lost connection and any failed read of a snapshot, did not judge the longest request, and
+exited with 0 if it could not judge P6. `--strict` now rejects each, and `test_fault_hosts.py` shows that on falsified
+records. A recorder does not know the other host's attaches in time, so it records when each lost connection was opened,
+and the checker decides. The rules are behind a flag because they need a record of each stop of an agent: a driver for
+real machines that does not write one gets the same verdict as before.
+
+## Omitted trims
+
+A full store may omit a large trim of blocks that are already zero. That fix had relaxed two checks.
+
+| Before | Now |
+|---|---|
+| The store's model test turned the omission off | It also runs with it. Only a replica's blocks under a large trim may have a lower sequence, and they must be zero. Omitting small trims, a witness's trims or trims of data each fails this run, and passes the other |
+| With small stores, the simulator compared no sequence of a zero block | It excuses one only under a submitted large trim of the right lease epoch or order |
 
 ## Benchmarks
 

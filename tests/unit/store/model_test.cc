@@ -23,12 +23,15 @@ struct CheckedRead : Tracked<ReadOperation> {
   void on_completion() override {
     is_complete = true;
     for (std::uint32_t index = 0; index < block_count; ++index) {
+      if (may_omit_trim[index] && blocks[index].sequence < expected_blocks[index].sequence)
+        expected_blocks[index].sequence = blocks[index].sequence;
       EXPECT_EQ(describe_block(blocks[index]), describe_block(expected_blocks[index]));
       if (blocks[index].state != BlockState::kData) continue;
       EXPECT_EQ(compute_checksum(data.get_block(index)), expected_blocks[index].checksum);
     }
   }
   std::vector<BlockInfo> expected_blocks;
+  std::vector<bool> may_omit_trim;
 };
 
 struct CheckedList : Tracked<ListOperation> {
@@ -37,10 +40,12 @@ struct CheckedList : Tracked<ListOperation> {
     is_complete = true;
     EXPECT_GT(next_block, first_block);
     EXPECT_LE(next_block, end_block);
+    if (may_omit_trims) expected_member.adopt_omitted_trims(layer, join_extents(extents));
     EXPECT_EQ(join_extents(extents),
               expected_member.list_extents(layer, after_sequence, first_block, next_block));
   }
   ReferenceMember expected_member;
+  bool may_omit_trims = false;
 };
 
 std::uint64_t count_blocks(const ReferenceMember& member, Sequence layer, Sequence after_sequence) {
@@ -56,18 +61,23 @@ DiskImage draw_image(Random& random) {
   return {random.draw_chance(0.5) ? 0 : limit_bytes, limit_bytes, random.draw_below(2)};
 }
 
-StoreOptions draw_options(Random& random) {
+StoreOptions draw_options(Random& random, bool omits_empty_trims) {
   return {.new_store_id = StoreId{random.draw() | 1},
           .log_bytes = random.draw_from<std::uint64_t>({4, 16, 128}) * kBlockBytes,
           .map_cache_bytes = random.draw_from<std::uint64_t>({1, 8, 1024}) * kBlockBytes,
-          // The reference cannot predict which sequences a checkpoint would omit.
-          .omits_empty_trims = false};
+          .omits_empty_trims = omits_empty_trims};
 }
 
 class ModelRun {
  public:
-  explicit ModelRun(std::uint64_t seed)
-      : random_(seed), driver_{draw_image(random_), draw_options(random_), seed} {}
+  // The reference cannot predict which large trims a checkpoint omits, so only a run without
+  // `omits_empty_trims` compares the sequences of their blocks exactly.
+  ModelRun(std::uint64_t seed, bool omits_empty_trims)
+      : omits_empty_trims_(omits_empty_trims),
+        random_(seed),
+        driver_{draw_image(random_), draw_options(random_, omits_empty_trims), seed} {}
+
+  unsigned get_omitted_trim_count() const { return omitted_trim_count_; }
 
   // Returns the final state.
   std::string run_operations() {
@@ -77,8 +87,8 @@ class ModelRun {
       if (random_.draw_chance(poll_probability_)) run_steps(random_.draw_from({1, 3, 30}));
       if (random_.draw_chance(crash_probability_)) crash();
     }
-    std::string state = describe_state(driver_);
-    EXPECT_EQ(state, describe_state(reference_));
+    std::string state = describe_state(driver_, &stored_extents_);
+    EXPECT_EQ(state, describe_expected_state(reference_));
     check_allocated_counts();
     check_no_leak();
     return state + std::to_string(driver_.get_time().time_since_epoch().count());
@@ -88,6 +98,21 @@ class ModelRun {
   using Mutation = std::function<void(ReferenceStore&)>;
 
   Store& get_store() { return driver_.get_store(); }
+
+  // Describes `reference` without the large trims that `stored_extents_` may lack and does lack.
+  std::string describe_expected_state(const ReferenceStore& reference) {
+    omitted_trim_count_ = 0;
+    if (!omits_empty_trims_) return describe_state(reference);
+    ReferenceStore expected = reference;
+    for (const auto& [key, extents] : stored_extents_) {
+      const auto member = expected.members.find(key.first);
+      if (member != expected.members.end() &&
+          (key.second == kLiveLayer || member->second.snapshot_ids.contains(key.second))) {
+        omitted_trim_count_ += member->second.adopt_omitted_trims(key.second, extents);
+      }
+    }
+    return describe_state(expected);
+  }
 
   void record(Mutation mutation) {
     mutation(reference_);
@@ -125,10 +150,10 @@ class ModelRun {
       driver_.crash();
     }
     ASSERT_EQ(driver_.wait_until_open(), StoreStatus::kReady) << get_store().get_error();
-    const std::string state = describe_state(driver_);
+    const std::string state = describe_state(driver_, &stored_extents_);
     for (std::size_t count = 0; count < durable_count_; ++count) history_[count](base_);
-    const std::string durable_state = describe_state(base_);
-    for (std::size_t count = durable_count_; describe_state(base_) != state; ++count) {
+    const std::string durable_state = describe_expected_state(base_);
+    for (std::size_t count = durable_count_; describe_expected_state(base_) != state; ++count) {
       if (count == history_.size()) {
         ASSERT_EQ(state, durable_state) << "no later prefix matches either";
       }
@@ -282,6 +307,16 @@ class ModelRun {
     record(id, [=](ReferenceMember& reference) { reference.tail.push_back(write); });
   }
 
+  // Whether it is unknown if older data in `extent` would take effect. The protocol sends no such
+  // data: a replica has had every write that precedes a trim from its tail.
+  bool is_below_omittable_trim(const ReferenceMember& member, Sequence layer,
+                               const Extent& extent) const {
+    if (!omits_empty_trims_ || extent.kind != ExtentKind::kData) return false;
+    return std::ranges::any_of(
+        member.list_extents(layer, extent.sequence, extent.first_block, extent.get_end_block()),
+        [&](const Extent& newer) { return member.may_omit_trim(layer, newer.first_block); });
+  }
+
   void merge_write(MemberId id, MemberStore& member) {
     const bool is_repair = random_.draw_chance(0.3);
     ReferenceWrite write = draw_write(random_.draw_between(1, ++sequence_));
@@ -292,6 +327,7 @@ class ModelRun {
       write = make_write(extents[random_.draw_below(extents.size())]);
       if (write.extent.get_data_block_count() > kChunkBlockCount) write.extent.block_count = 1;
     }
+    if (is_below_omittable_trim(reference_.members.at(id), layer, write.extent)) return;
     const auto merge = [=](MemberStore& target, Write copy) {
       return is_repair ? target.repair(std::move(copy), layer) : target.merge(std::move(copy));
     };
@@ -351,12 +387,15 @@ class ModelRun {
     for (const std::uint64_t block_index : block_indexes) {
       read.block_indexes[read.block_count++] = block_index;
       read.expected_blocks.push_back(reference_.members.at(id).read_block(read.layer, block_index));
+      read.may_omit_trim.push_back(
+          omits_empty_trims_ && reference_.members.at(id).may_omit_trim(read.layer, block_index));
     }
     member.read(read);
   }
 
   void start_list(MemberId id, MemberStore& member) {
     CheckedList& list = lists_.emplace_back(reference_.members.at(id));
+    list.may_omit_trims = omits_empty_trims_;
     list.layer = draw_layer(member);
     list.after_sequence = Sequence{random_.draw_below(sequence_ + 1)};
     list.first_block = draw_block();
@@ -402,6 +441,7 @@ class ModelRun {
     EXPECT_EQ(usage.free_block_count, usage.capacity_block_count);
   }
 
+  const bool omits_empty_trims_;
   Random random_;
   StoreDriver driver_;
   const std::uint64_t size_limit_bytes_ = driver_.get_image().get_size_limit_bytes();
@@ -414,7 +454,9 @@ class ModelRun {
   SnapshotId last_snapshot_id_{1};
 
   ReferenceStore reference_;
-  ReferenceStore base_;  // The state before history_.
+  ReferenceStore base_;              // The state before history_.
+  LayerExtents stored_extents_;      // As of the last description of the store.
+  unsigned omitted_trim_count_ = 0;  // In that description.
   std::vector<Mutation> history_;
   std::size_t durable_count_ = 0;
   std::deque<std::pair<CommitIndex, std::size_t>> commits_;  // With the size of history_.
@@ -428,17 +470,31 @@ std::uint64_t read_environment_number(const char* name, std::uint64_t default_va
   return text == nullptr ? default_value : std::stoull(text);
 }
 
-TEST(StoreModelTest, MatchesReferenceAcrossCrashes) {
+// Returns the count of omitted trims in the final states.
+unsigned run_seeds(bool omits_empty_trims) {
   const std::uint64_t first_seed = read_environment_number("KEEL_STORE_FIRST_SEED", 0);
   const std::uint64_t end_seed = first_seed + read_environment_number("KEEL_STORE_SEED_COUNT", 32);
-  for (std::uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
+  unsigned omitted_trim_count = 0;
+  for (std::uint64_t seed = first_seed; seed < end_seed && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE("KEEL_STORE_FIRST_SEED=" + std::to_string(seed));
-    EXPECT_NO_THROW(ModelRun(seed).run_operations());
+    ModelRun run(seed, omits_empty_trims);
+    EXPECT_NO_THROW(run.run_operations());
+    omitted_trim_count += run.get_omitted_trim_count();
+  }
+  return omitted_trim_count;
+}
+
+TEST(StoreModelTest, MatchesReferenceAcrossCrashes) { run_seeds(false); }
+
+TEST(StoreModelTest, MatchesReferenceExceptForOmittedTrims) {
+  const unsigned omitted_trim_count = run_seeds(true);
+  if (std::getenv("KEEL_STORE_FIRST_SEED") == nullptr) {
+    EXPECT_GT(omitted_trim_count, 0);
   }
 }
 
 TEST(StoreModelTest, SeedReproducesRun) {
-  EXPECT_EQ(ModelRun(5).run_operations(), ModelRun(5).run_operations());
+  EXPECT_EQ(ModelRun(5, true).run_operations(), ModelRun(5, true).run_operations());
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "data_plane/store/format.h"
 #include "unit/store/store_driver.h"
 
 namespace keel::store {
@@ -96,6 +97,37 @@ void ReferenceMember::merge(const ReferenceWrite& write, bool is_repair, Sequenc
       piece->second = write;
     }
   }
+}
+
+bool ReferenceMember::may_omit_trim(Sequence layer, std::uint64_t block_index) const {
+  const Extent& extent =
+      std::prev(layers_.at(select_layer(layer)).upper_bound(block_index))->second.extent;
+  return role_ == MemberRole::kReplica && extent.kind == ExtentKind::kTrim &&
+         extent.block_count >= kLeafEntryCount;
+}
+
+unsigned ReferenceMember::adopt_omitted_trims(Sequence layer,
+                                              const std::vector<Extent>& stored_extents) {
+  BlockMap& blocks = layers_.at(select_layer(layer));
+  for (const Extent& extent : stored_extents) {
+    for (const std::uint64_t boundary : {extent.first_block, extent.get_end_block()}) {
+      blocks.emplace(boundary, std::prev(blocks.upper_bound(boundary))->second);
+    }
+  }
+  unsigned count = 0;
+  for (auto& [block_index, write] : blocks) {
+    if (!may_omit_trim(layer, block_index)) continue;
+    const auto stored =
+        std::ranges::upper_bound(stored_extents, block_index, {}, &Extent::get_end_block);
+    if (stored == stored_extents.end() || stored->first_block > block_index) {
+      write = {};
+      ++count;
+    } else if (stored->kind == ExtentKind::kTrim && stored->sequence < write.extent.sequence) {
+      write = {*stored};
+      ++count;
+    }
+  }
+  return count;
 }
 
 BlockInfo ReferenceMember::read_block(Sequence layer, std::uint64_t block_index) const {

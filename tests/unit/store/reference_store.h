@@ -26,6 +26,12 @@ class ReferenceMember {
   void set_retention(const SnapshotRetention& retention);
   void fork_from(const ReferenceMember& parent, Sequence origin);
 
+  // Copies from `stored_extents`, the store's listing of `layer`, each range in which it has no
+  // extent or an older trim in place of a large trim. Returns the count of those ranges.
+  unsigned adopt_omitted_trims(Sequence layer, const std::vector<Extent>& stored_extents);
+
+  // Whether StoreOptions::omits_empty_trims allows the block to lack its latest write.
+  bool may_omit_trim(Sequence layer, std::uint64_t block_index) const;
   MemberRole get_role() const { return role_; }
   BlockInfo read_block(Sequence layer, std::uint64_t block_index) const;
   // The result is in the form of join_extents.

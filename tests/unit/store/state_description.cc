@@ -72,7 +72,7 @@ std::string describe_state(const ReferenceStore& reference) {
   return text;
 }
 
-std::string describe_state(StoreDriver& driver) {
+std::string describe_state(StoreDriver& driver, LayerExtents* layer_extents) {
   Store& store = driver.get_store();
   std::string text = describe_header(store.get_generation(), store.get_reconciled_revision());
   for (MemberStore* member : store.list_members()) {
@@ -92,7 +92,10 @@ std::string describe_state(StoreDriver& driver) {
     }
     for (const Sequence layer : describe_layers(snapshot_ids, text)) {
       text += " layer\n";
-      for (const Extent& extent : join_extents(driver.list_extents(*member, Sequence{}, layer))) {
+      const std::vector<Extent> extents =
+          join_extents(driver.list_extents(*member, Sequence{}, layer));
+      if (layer_extents != nullptr) (*layer_extents)[{record.member_id, layer}] = extents;
+      for (const Extent& extent : extents) {
         text += describe_extent("settled", extent, [&](std::uint32_t index) {
           return driver.read_block(*member, extent.first_block + index, layer);
         });
