@@ -1,10 +1,11 @@
 # A restore dropped the logged state of what was newer than the backup
 
-Script: `restore_drops_assignments_of_new_volume`, found by a model that tested the restore.
+Scripts: `restore_drops_assignments_of_new_volume` and `restore_reassigns_released_host_of_new_volume`, found by models
+that tested the restore.
 
 **Symptom.** A volume was created after the backup, assigned to two hosts, and attached on one. The restore recovered it
 with only that host, so a later failover was refused. Likewise, a newer node or store lost its drain, a moving clone
-kept its interim reservation as an override, and a released host got its lease back.
+kept its interim reservation as an override, and a released host got its lease and its assignment back.
 
 **Cause.** The effect log had the state, but there was no record to apply it to. A claim or a heartbeat creates that later.
 

@@ -136,6 +136,7 @@ void ControlPlane::restore_backup(const Backup& backup, bool replays_effects) {
   }
   controller::RestoreRecord restore = restored.make_restore_record();
   restore.base_revision = base_revision;
+  if (replays_effects) restore.complete_revision = state_.get_revision();
   has_restored_without_logs_ |= !replays_effects;
   records_ = std::move(restored).finish_records(*cluster_keys_);
   std::erase_if(records_, [](const auto& entry) {

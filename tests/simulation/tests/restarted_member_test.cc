@@ -103,6 +103,43 @@ TEST_F(RestartedMemberTest, AbandonedReplicaWithOmittedWritesDoesNotRejoin) {
   EXPECT_NE(get_stripe().members[1].member_id, member_id);
 }
 
+// The backup precedes the takeover that has left out B's last writes.
+class AbandonmentRestoreTest : public RestartedMemberTest {
+ protected:
+  void expect_rebuild_after_restore(bool is_claimed, bool replays_effects) {
+    const ControlPlane::Backup backup = cluster_.get_control_plane().take_backup();
+    const MemberId member_id = get_stripe().members[1].member_id;
+    c_.crash(CrashKind::kPowerLoss);
+    lose_power_and_last_writes();
+    LeaseSession& second = start_attach(h2_);
+    cluster_.run_for(cluster_.get_options().policy.replacement_timeout);
+    write(second, kY);
+    if (!is_claimed) h2_.crash(CrashKind::kPowerLoss);
+
+    cluster_.set_controller_available(false);
+    b_.start();
+    c_.start();
+    start_restore(backup, replays_effects);
+    cluster_.run_for(5s);
+    finish_restore();
+    wait_until_clean(is_claimed ? second : attach(h3_));
+    EXPECT_EQ(std::ranges::count(get_stripe().members, member_id, &controller::Member::member_id),
+              0);
+  }
+};
+
+TEST_F(AbandonmentRestoreTest, ClaimNamesTheAbandonedReplica) {
+  expect_rebuild_after_restore(/*is_claimed=*/true, /*replays_effects=*/false);
+}
+
+TEST_F(AbandonmentRestoreTest, EffectLogNamesTheAbandonedReplica) {
+  expect_rebuild_after_restore(/*is_claimed=*/false, /*replays_effects=*/true);
+}
+
+TEST_F(AbandonmentRestoreTest, ReplicaThatMissedATakeoverIsRebuiltIfNeitherExists) {
+  expect_rebuild_after_restore(/*is_claimed=*/false, /*replays_effects=*/false);
+}
+
 TEST_F(RestartedMemberTest, SurvivingHolderConfirmsRestartedMembers) {
   for (SimulatedNode* node : {&a_, &w_}) {
     restart(*node);

@@ -665,6 +665,21 @@ TEST_F(RestoreTest, VolumeThatTheBackupLacksKeepsChangesThatItsHolderHasMissed) 
   EXPECT_THAT(state.get_logged_volumes(), testing::IsEmpty());
 }
 
+TEST_F(RestoreTest, ClaimRevertsNoRatesThatTheBackupHas) {
+  const wire::Lease lease = reach_epoch();
+  VolumeRecord changed = state.get_volume("a");
+  changed.tier = get_default_tiers().back();
+  changed.qos = changed.tier.qos;
+  changed.overrides = {};
+  changed.reissue_grants();
+  commit_transaction({state.make_write(changed)});
+  take_backup();
+  restore_backup();
+  send_claim(lease);
+  EXPECT_EQ(state.get_volume("a").tier, changed.tier);
+  EXPECT_EQ(state.get_volume("a").qos, changed.qos);
+}
+
 TEST_F(RestoreTest, ReleasedHolderRecoversAVolumeThatTheBackupLacksButNotItsLease) {
   create_small_volume("b");
   wire::Lease lease = attach_volume(api::AttachRequest{.volume_name = "b", .holder = "host"});
@@ -672,8 +687,13 @@ TEST_F(RestoreTest, ReleasedHolderRecoversAVolumeThatTheBackupLacksButNotItsLeas
   execute_plan([](const Context& context) { return plan_release(context.state, "host"); });
   copy_effect_log();
   restore_backup();
-  send_claim(lease);
+  const api::HolderReport report{.report = make_clean_report(lease, 1), .claim = lease};
+  execute_plan([&](Context context) {
+    context.host_name = "host";
+    return plan_reports(context, {&report, 1});
+  });
   finish_restore();
+  EXPECT_THAT(state.get_volume("b").host_names, testing::IsEmpty());
   EXPECT_EQ(state.get_volume("b").lease.get_attachment_holder(), "");
   EXPECT_TRUE(send_report(make_clean_report(lease, 2)).is_fenced);
 }

@@ -85,7 +85,7 @@ std::string Api::create_volume(const ApiRequest& request) {
   if (creation.request.host_name)
     authorize_request({.path = "a creation with host_name"}, request.token, request.query);
   creation.check_access = [&](const Context& context) {
-    const Context scoped = scope_context(context, request);
+    Context scoped = scope_context(context, request);
     if (const std::string evidence = database_.describe_loss_evidence(); !evidence.empty())
       throw Error(StatusCode::kConflict, evidence);
     return scoped;

@@ -6,7 +6,9 @@
 #include "common/base/geometry.h"
 #include "control_plane/controller/logic/access/assignments.h"
 #include "control_plane/controller/logic/access/volume_keys.h"
+#include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/leases/leases.h"
+#include "control_plane/controller/logic/repair/absent_members.h"
 #include "control_plane/controller/logic/restore/logged_volumes.h"
 #include "control_plane/controller/logic/volumes/volume_settings.h"
 #include "keel/status.h"
@@ -111,14 +113,20 @@ std::optional<Candidate> find_requested_swap(const wire::LeaseReport& report,
   return Candidate{{member_id, store_id}, capability.replaced_slot};
 }
 
+// Returns whether the holder may lack a change of the rates or the standby that the backup or the
+// logs have. Until its verification, a stripe's grant_revision is the revision of its source.
+bool precedes_record(const wire::StripeGrant& grant, const VolumeRecord& volume) {
+  const Revision revision = grant.capability.issued_revision;
+  return (!volume.stripes.empty() && revision < volume.stripes.front().grant_revision) ||
+         (volume.lease.replay && revision < volume.lease.replay->effect_revision);
+}
+
 VolumeRecord apply_claim(const Context& context, const api::HolderReport& report,
                          VolumeRecord volume) {
   const wire::Lease& claim = *report.claim;
   const wire::StripeGrant& first_grant = claim.stripes.front();
-  // The holder may not have received the last logged change of the rates or the standby.
-  const bool precedes_effect = volume.lease.replay && first_grant.capability.issued_revision <
-                                                          volume.lease.replay->effect_revision;
-  const auto standby = precedes_effect ? volume.lease.restored_standby : first_grant.standby;
+  const bool is_outdated = precedes_record(first_grant, volume);
+  const auto standby = is_outdated ? get_standby_info(volume.lease) : first_grant.standby;
   volume.provenance = Provenance::kClaim;
   volume.lease = {.epoch = claim.lease_epoch,
                   .holder_kind = HolderKind::kClient,
@@ -134,7 +142,7 @@ VolumeRecord apply_claim(const Context& context, const api::HolderReport& report
   if (context.host_name && claim.tenant == volume.tenant)
     set_assignment(volume, *context.host_name, /*is_assigned=*/true);
   volume.size_bytes = std::max(volume.size_bytes, first_grant.volume_size_bytes);
-  if (!precedes_effect) copy_settings(context.policy, first_grant, volume);
+  if (!is_outdated) copy_settings(context.policy, first_grant, volume);
   volume.stripes.resize(claim.stripes.size());
   for (const wire::StripeGrant& grant : claim.stripes) {
     StripeRecord& stripe = volume.stripes[grant.capability.stripe_index];
@@ -143,6 +151,7 @@ VolumeRecord apply_claim(const Context& context, const api::HolderReport& report
                               grant.capability.members[slot].store_id};
     stripe.candidate = find_requested_swap(report.report, grant);
     stripe.grant_revision = grant.capability.issued_revision;
+    add_abandoned_members(grant.abandoned_members, stripe);
     stripe.origin_sequence = grant.capability.origin.sequence;
     if (grant.capability.ancestors != Ancestors{}) stripe.ancestors = grant.capability.ancestors;
   }
@@ -159,6 +168,7 @@ VolumeRecord recover_volume(const Context& context, const api::HolderReport& rep
   const LoggedVolumeRecord& logged = entry->second;
   apply_logged_volume(logged, volume);
   volume = apply_claim(context, report, std::move(volume));
+  apply_logged_absences(logged, volume);
   if (claim.lease_epoch >= logged.lease_epoch) return volume;
   // The claim of a former holder supplies the key and earlier members, as a backup does.
   volume.provenance = Provenance::kBackup;

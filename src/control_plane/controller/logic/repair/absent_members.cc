@@ -55,6 +55,16 @@ void apply_absences(const wire::StripeReport& report, StripeRecord& stripe) {
   });
 }
 
+void add_abandoned_members(std::span<const wire::AbsentMember> absences, StripeRecord& stripe) {
+  std::vector<wire::AbsentMember>& members = stripe.abandoned_members;
+  for (const wire::AbsentMember& absence : absences) {
+    if (std::ranges::count(members, absence) > 0) continue;
+    // The first takeover of an absence is the one that may have left writes out.
+    if (members.size() >= kAbandonedMemberCountMax) members.pop_back();
+    members.push_back(absence);
+  }
+}
+
 std::optional<std::string> describe_takeover_wait(const Context& context,
                                                   const StripeRecord& stripe) {
   const Member* const member = find_awaited_member(stripe);
@@ -84,10 +94,7 @@ std::optional<StripeRecord> abandon_awaited_member(const Context& context,
     return std::nullopt;
   }
   StripeRecord changed = stripe;
-  // The first takeover of an absence is the one that may have left writes out.
-  if (changed.abandoned_members.size() >= kAbandonedMemberCountMax)
-    changed.abandoned_members.pop_back();
-  changed.abandoned_members.push_back(*std::exchange(changed.awaited_member, std::nullopt));
+  add_abandoned_members(std::array{*std::exchange(changed.awaited_member, std::nullopt)}, changed);
   changed.grant_revision = kCommitRevision;
   return changed;
 }

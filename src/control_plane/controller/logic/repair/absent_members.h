@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "control_plane/controller/logic/state/context.h"
 
 // A member that has restarted since a holder last confirmed it may have lost its last writes. A
@@ -14,6 +16,9 @@ void record_initial_generations(const ClusterState& state, VolumeRecord& volume)
 
 // Records the member that the holder waits for, and forgets the absences that have ended.
 void apply_absences(const wire::StripeReport& report, StripeRecord& stripe);
+
+// Keeps the stripe's earlier entries. One whose member has rejoined since matches no write.
+void add_abandoned_members(std::span<const wire::AbsentMember> absences, StripeRecord& stripe);
 
 // Returns what the stripe's takeover waits for and how to end that, or nothing.
 std::optional<std::string> describe_takeover_wait(const Context& context,

@@ -101,8 +101,9 @@ EffectReplayResult replay_effects(std::vector<Effects> log, RestoredRecords& rec
   for (const VolumeEffect& effect : volume_effects) {
     VolumeRecord* volume = records.find_volume(effect.state.volume_id, effect.state.tenant);
     if (volume == nullptr) {
-      // Only a holder's claim can recover the volume.
-      if (effect.state.lease_epoch != LeaseEpoch{}) records.add_logged_volume(effect.state);
+      // No holder can claim a volume that was never attached.
+      if (effect.state.lease_epoch != LeaseEpoch{} || effect.state.is_reader)
+        records.add_logged_volume(effect.state);
     } else if (!effect.is_deleted) {
       apply_logged_volume(effect.state, *volume);
     } else if (volume->is_predecessor()) {

@@ -5,18 +5,13 @@
 namespace keel::controller {
 namespace {
 
-// Returns null for a reader, which a restore omits.
-const VolumeRecord* find_tracked_volume(const Record& record) {
-  const auto* volume = std::get_if<VolumeRecord>(&record);
-  return volume == nullptr || volume->is_reader ? nullptr : volume;
-}
-
 VolumeEffect make_effect(Revision revision, const VolumeRecord& volume) {
   return {.state = make_logged_volume(volume, revision),
           .record = volume.lineage ? std::make_shared<VolumeRecord>(volume) : nullptr};
 }
 
 bool describes_volume(const VolumeEffect& effect, const VolumeRecord& volume) {
+  if (volume.is_reader) return true;
   // A volume that becomes a predecessor gets another name.
   const bool has_same_role =
       effect.record ? effect.record->name == volume.name : !volume.lineage.has_value();
@@ -40,7 +35,7 @@ DrainEffect make_effect(const NodeRecord& node) {
 
 void EffectTracker::load_record(const std::string& key, Revision key_revision,
                                 const Record& record) {
-  if (const VolumeRecord* volume = find_tracked_volume(record))
+  if (const VolumeRecord* volume = std::get_if<VolumeRecord>(&record))
     volumes_[key] = make_effect(key_revision, *volume);
   Effects unused;
   apply_other_record(record, unused);
@@ -74,7 +69,7 @@ std::optional<Effects> EffectTracker::make_checkpoint() {
 }
 
 // A rename and a rollback move a volume to another key within one transaction. The creation and the
-// deletion of a volume that was never rolled back are no effects.
+// deletion of a volume that was never rolled back are no effects, except a reader's creation.
 std::vector<VolumeEffect> EffectTracker::apply_volume_writes(const Transaction& writes) {
   std::map<VolumeId, VolumeEffect> replaced;
   for (const Write& write : writes)
@@ -83,7 +78,7 @@ std::vector<VolumeEffect> EffectTracker::apply_volume_writes(const Transaction& 
 
   std::vector<VolumeEffect> effects;
   for (const Write& write : writes) {
-    const VolumeRecord* volume = find_tracked_volume(write.record);
+    const VolumeRecord* volume = std::get_if<VolumeRecord>(&write.record);
     if (volume == nullptr) continue;
     auto previous = replaced.extract(volume->volume_id);
     VolumeEffect& effect = volumes_[write.key];
@@ -92,7 +87,7 @@ std::vector<VolumeEffect> EffectTracker::apply_volume_writes(const Transaction& 
       continue;
     }
     effect = make_effect(revision_, *volume);
-    if (previous || volume->lineage) effects.push_back(effect);
+    if (previous || volume->lineage || volume->is_reader) effects.push_back(effect);
   }
   for (const auto& [volume_id, effect] : replaced) {
     if (!effect.record) continue;

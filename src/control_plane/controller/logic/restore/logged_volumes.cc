@@ -2,6 +2,7 @@
 
 #include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/leases/leases.h"
+#include "control_plane/controller/logic/repair/absent_members.h"
 
 namespace keel::controller {
 namespace {
@@ -28,9 +29,21 @@ void apply_attachments(const LoggedVolumeRecord& logged, VolumeRecord& volume) {
   if (logged.standby) lease.epoch_floor = std::max(lease.epoch_floor, logged.standby->attach_epoch);
 }
 
+std::vector<std::vector<wire::AbsentMember>> list_abandoned_members(const VolumeRecord& volume) {
+  std::vector<std::vector<wire::AbsentMember>> members;
+  for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
+    if (volume.stripes[index].abandoned_members.empty()) continue;
+    members.resize(volume.stripes.size());
+    members[index] = volume.stripes[index].abandoned_members;
+  }
+  return members;
+}
+
 }  // namespace
 
 LoggedVolumeRecord make_logged_volume(const VolumeRecord& volume, Revision revision) {
+  if (volume.is_reader)
+    return {.volume_id = volume.volume_id, .revision = revision, .is_reader = true};
   return {.volume_id = volume.volume_id,
           .tenant = volume.tenant,
           .size_bytes = volume.size_bytes,
@@ -44,13 +57,21 @@ LoggedVolumeRecord make_logged_volume(const VolumeRecord& volume, Revision revis
           .has_attachment_ended = volume.lease.has_attachment_ended,
           .holder = std::string{volume.lease.get_attachment_holder()},
           .standby = get_standby_info(volume.lease),
-          .revision = revision};
+          .revision = revision,
+          .abandoned_members = list_abandoned_members(volume)};
+}
+
+void apply_logged_absences(const LoggedVolumeRecord& logged, VolumeRecord& volume) {
+  if (logged.abandoned_members.size() != volume.stripes.size()) return;
+  for (std::size_t index = 0; index < volume.stripes.size(); ++index)
+    add_abandoned_members(logged.abandoned_members[index], volume.stripes[index]);
 }
 
 void apply_logged_volume(const LoggedVolumeRecord& logged, VolumeRecord& volume) {
   get_or_create_replay(volume.lease).effect_revision = logged.revision;
   volume.size_bytes = std::max({volume.get_granted_allocation().size_bytes,
                                 logged.granted_allocation.size_bytes, logged.size_bytes});
+  apply_logged_absences(logged, volume);
   if (!volume.is_predecessor()) apply_settings(logged, volume);
   if (std::pair{logged.lease_epoch, logged.has_attachment_ended} >=
       std::pair{volume.lease.epoch, volume.lease.has_attachment_ended})

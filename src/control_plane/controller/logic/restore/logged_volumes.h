@@ -10,6 +10,8 @@ LoggedVolumeRecord make_logged_volume(const VolumeRecord& volume, Revision revis
 
 // `volume` must be older than `logged`, and unverified. Its lease ends.
 void apply_logged_volume(const LoggedVolumeRecord& logged, VolumeRecord& volume);
+// The part of it that needs the volume's stripes.
+void apply_logged_absences(const LoggedVolumeRecord& logged, VolumeRecord& volume);
 
 // Call it before a replay changes the lease.
 inline ReplayRecord& get_or_create_replay(LeaseRecord& lease) {

@@ -42,9 +42,19 @@ std::vector<std::string> list_unreported_nodes(const ClusterState& state) {
   return names;
 }
 
+// Returns a node that knows of an effect after the end of logs that seem complete, or null.
+const NodeRecord* find_later_node(const ClusterState& state) {
+  const RestoreRecord& restore = state.get_restore();
+  if (restore.phase != RestorePhase::kCollecting || !restore.complete_revision) return nullptr;
+  for (const auto& [name, node] : state.get_nodes())
+    if (node.record.effect_revision > *restore.complete_revision) return &node.record;
+  return nullptr;
+}
+
 Transaction plan_phase(const ClusterState& state, RestorePhase phase) {
   RestoreRecord restore = state.get_restore();
   restore.phase = phase;
+  if (find_later_node(state) != nullptr) restore.complete_revision.reset();
   if (phase == RestorePhase::kFinished) restore.drains.clear();
   return {state.make_write(kRestoreKey, restore)};
 }
@@ -58,6 +68,20 @@ Transaction plan_next_drain(const ClusterState& state) {
       return {state.make_write(std::move(record))};
   }
   return {};
+}
+
+// A reader's members share all their blocks with its snapshot, so they are no orphans.
+Transaction plan_reader_deletions(const ClusterState& state) {
+  Transaction transaction;
+  for (const auto& [key, logged] : state.get_logged_volumes()) {
+    if (!logged.is_reader) continue;
+    for (const OrphanRecord* member : state.get_orphans().list_volume_records(logged.volume_id)) {
+      transaction.push_back(
+          state.make_write(OrphanTable::get_key(member->entry.record), std::monostate{}));
+      if (transaction.size() == kWriteCountMax) return transaction;
+    }
+  }
+  return transaction;
 }
 
 Transaction plan_key_deletions(const ClusterState& state, const auto& records_by_key) {
@@ -189,17 +213,14 @@ std::optional<Revision> select_effect_revision(const ClusterState& state,
 }
 
 void check_log_end(const ClusterState& state) {
-  const RestoreRecord& restore = state.get_restore();
-  if (restore.phase != RestorePhase::kCollecting || !restore.complete_revision) return;
-  for (const auto& [name, node] : state.get_nodes()) {
-    if (node.record.effect_revision <= *restore.complete_revision) continue;
-    throw Error(StatusCode::kConflict,
-                fmt::format("node \"{}\" knows of a change at revision {}, but the backup and the "
-                            "audit logs end at revision {}; restore again with --force and a newer "
-                            "backup or newer logs, or accept the loss with --allow-incomplete-logs",
-                            name, to_integer(node.record.effect_revision),
-                            to_integer(*restore.complete_revision)));
-  }
+  const NodeRecord* node = find_later_node(state);
+  if (node == nullptr) return;
+  throw Error(StatusCode::kConflict,
+              fmt::format("node \"{}\" knows of a change at revision {}, but the backup and the "
+                          "audit logs end at revision {}; restore again with --force and a newer "
+                          "backup or newer logs, or accept the loss with --allow-incomplete-logs",
+                          node->name, to_integer(node->effect_revision),
+                          to_integer(state.get_restore().complete_revision.value())));
 }
 
 Transaction plan_restore_confirmation(const Context& context) {
@@ -226,6 +247,7 @@ Transaction plan_restore_step(const Context& context) {
     std::ranges::move(writes, std::back_inserter(transaction));
   }
   if (transaction.empty()) transaction = plan_next_drain(state);
+  if (transaction.empty()) transaction = plan_reader_deletions(state);
   if (transaction.empty()) transaction = plan_key_deletions(state, state.get_logged_volumes());
   return transaction.empty() ? plan_phase(state, RestorePhase::kFinished) : transaction;
 }

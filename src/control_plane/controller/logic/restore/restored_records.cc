@@ -18,8 +18,12 @@ RestoredRecords::RestoredRecords(Records records, Revision backup_revision)
     : records_(std::move(records)), backup_revision_(backup_revision) {
   for (auto& [key, record] : records_) {
     auto* volume = std::get_if<VolumeRecord>(&record);
-    if (volume == nullptr || volume->is_reader) continue;
+    if (volume == nullptr) continue;
     const VolumeId volume_id = volume->volume_id;
+    if (volume->is_reader) {
+      add_logged_volume({.volume_id = volume_id, .is_reader = true});
+      continue;
+    }
     if (!volume->is_predecessor()) current_ids_[volume->get_lineage_id()] = volume_id;
     backup_lineage_ids_.insert(volume->get_lineage_id());
     volumes_[volume_id] = std::move(*volume);

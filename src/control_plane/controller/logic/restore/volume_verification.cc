@@ -97,14 +97,15 @@ ViewId get_accepted_view_id(const OrphanRecord* member) {
 //
 // Returns the members with data that are not known to have been members under the newest lease.
 // `stripe` had its members under `recorded_epoch`, and a salvage since would have replaced its
-// witness.
+// witness. A takeover that has abandoned a member keeps the witness, so if the stripe's
+// abandoned_members may lack one, `recorded_epoch` is absent and the record proves nothing.
 Orphans list_possibly_discarded(Orphans found, const StripeRecord& stripe,
-                                LeaseEpoch recorded_epoch) {
+                                std::optional<LeaseEpoch> recorded_epoch) {
   LeaseEpoch newest_epoch{};
   for (const OrphanRecord* member : found) {
     newest_epoch = std::max(newest_epoch, get_epoch(get_accepted_view_id(member)));
-    if (get_member_id(member) == stripe.members[wire::kWitnessSlot].member_id)
-      recorded_epoch = std::max(recorded_epoch, get_epoch(member->entry.state.promised_view_id));
+    if (recorded_epoch && get_member_id(member) == stripe.members[wire::kWitnessSlot].member_id)
+      recorded_epoch = std::max(*recorded_epoch, get_epoch(member->entry.state.promised_view_id));
   }
   std::erase_if(found, [&](const OrphanRecord* member) {
     const InventoryEntry& entry = member->entry;
@@ -297,8 +298,10 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
   // members have those writes, but a former member that looks equally current does not.
   const bool has_latest_claim =
       restored.provenance == Provenance::kClaim && volume.lease.epoch == restored.lease.epoch;
-  const LeaseEpoch membership_epoch =
-      restored.lease.replay ? restored.lease.replay->membership_epoch : restored.lease.epoch;
+  std::optional<LeaseEpoch> membership_epoch;
+  if (has_latest_claim || state.get_restore().complete_revision)
+    membership_epoch =
+        restored.lease.replay ? restored.lease.replay->membership_epoch : restored.lease.epoch;
   std::vector<Orphans> stripe_members;
   std::deque<OrphanRecord> uncreated_members;
   for (StripeRecord& stripe : volume.stripes) {

@@ -30,6 +30,9 @@ class OrphanTable {
 
   const auto& get_records() const { return records_; }
 
+  Orphans list_volume_records(VolumeId volume_id) const {
+    return list_records(get_key_prefix(volume_id));
+  }
   Orphans list_stripe_records(VolumeId volume_id, std::uint32_t stripe_index) const {
     return list_records(get_key_prefix(volume_id, stripe_index));
   }
@@ -37,7 +40,7 @@ class OrphanTable {
   // Returns the highest view that any member of the volume has promised.
   ViewId find_promised_view_id(VolumeId volume_id) const {
     ViewId view_id{};
-    for (const OrphanRecord* member : list_records(get_key_prefix(volume_id)))
+    for (const OrphanRecord* member : list_volume_records(volume_id))
       view_id = std::max(view_id, member->entry.state.promised_view_id);
     return view_id;
   }

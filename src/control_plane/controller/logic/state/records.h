@@ -436,6 +436,10 @@ struct LoggedVolumeRecord {
   std::string holder;
   std::optional<wire::StandbyInfo> standby;
   Revision revision{};  // The volume had this state at `revision`.
+  // The abandoned_members by stripe, or nothing if no stripe has one.
+  std::vector<std::vector<wire::AbsentMember>> abandoned_members{};
+  // Only volume_id is set. A restore omits a reader, and deletes its members.
+  bool is_reader = false;
 
   bool operator==(const LoggedVolumeRecord&) const = default;
 };
