@@ -28,6 +28,9 @@ unknown nodes count as missing.
 **What remains.** A controller on a new machine that has heard from no old node and no holder has the same inputs as that of a new cluster. If the
 first node to report has neither its disk nor a `state_directory`, it formats the mount point.
 
+A model that tested these fixes found that they covered only the default tenant (`empty_etcd_fences_tenant_volume`). An emptied database
+lacks every other tenant, and that `not_found` came before the check of its history. A resuming attach now has that check first.
+
 **Cost.** A new cluster on old machines needs the old backup moved away.
 
 **Tests.** `test_emptied_etcd.py`, `RestoreTest.EmptyDatabaseFencesNoHolder` and `ContinuousBackupTest.DatabaseWithOnlyNodesDoesNotReplaceAFileWithVolumes`.

@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from api_client import ApiClient
+from checked_disk import CheckedDisk
 from harness import MIB, wait_until
 from restore_operator import Operator
 
@@ -45,6 +46,26 @@ def test_no_volume_is_created_and_no_mount_point_formatted(start_cluster, tmp_pa
     assert not store_path.exists()
     result = cluster.run_keel("volume", "create", "new", "--size=1MiB", expected_exit_code=1)
     assert evidence in result.stderr and "keel controller restore" in result.stderr
+
+
+def test_restarted_agent_keeps_the_volume_of_a_tenant(cluster, tmp_path):
+    operator = Operator(cluster, tmp_path / "backup")
+    cluster.run_keel("tenant", "create", "acme")
+    cluster.run_keel("volume", "create", "data", "--size=1MiB", "--tenant=acme")
+    disk = CheckedDisk(uri := cluster.attach_volume("data", "--tenant=acme"))
+    disk.fill_volume()
+    operator.run_controller("backup")
+    cluster.run_dev("kill", "agent")
+    operator.lose_database()
+    cluster.run_dev("start", "controller-0")
+    resume = {"volume_name": "data", "holder": "other", "expected_lease_epoch": 1}
+    status, _ = ApiClient(cluster).call_api("post", "/v1/leases/attach", resume, tenant="acme")
+    assert status == 503
+
+    cluster.run_dev("start", "agent")
+    operator.restore_and_finish()
+    disk.connect(uri)
+    disk.verify_volume()
 
 
 def test_one_controllers_backup_stops_all_until_it_is_moved_away(start_cluster, tmp_path):

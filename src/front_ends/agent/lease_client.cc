@@ -39,13 +39,16 @@ wire::Lease LeaseClient::acquire_lease(const VolumeName& volume_name,
 
 std::optional<wire::Lease> LeaseClient::resume_lease(const AttachmentRecord& record,
                                                      bool has_predecessor_exited) const {
-  if (record.is_superseded) return std::nullopt;
+  const api::AttachRequest request{.volume_name = record.volume_name,
+                                   .holder = holder_,
+                                   .expected_lease_epoch = record.lease_epoch,
+                                   .expected_volume_id = record.volume_id,
+                                   .has_predecessor_exited = has_predecessor_exited};
   try {
-    return attach_volume(record.tenant, {.volume_name = record.volume_name,
-                                         .holder = holder_,
-                                         .expected_lease_epoch = record.lease_epoch,
-                                         .expected_volume_id = record.volume_id,
-                                         .has_predecessor_exited = has_predecessor_exited});
+    // If the later attach was refused, the record's own epoch is still valid.
+    if (record.is_superseded)
+      return control_client_.with_tenant(record.tenant).attach_volume(request);
+    return attach_volume(record.tenant, request);
   } catch (const Error& error) {
     const StatusCode code = error.get_code();
     if (code == StatusCode::kConflict || code == StatusCode::kNotFound) return std::nullopt;
@@ -55,8 +58,9 @@ std::optional<wire::Lease> LeaseClient::resume_lease(const AttachmentRecord& rec
 
 bool LeaseClient::is_attached(const AttachmentRecord& record) const {
   const auto volume = find_volume(record.tenant, record.volume_id);
-  return volume && !record.is_superseded &&
-         (volume->attach_epoch == record.lease_epoch || volume->standby_holder == holder_);
+  return volume && (volume->attach_epoch == record.lease_epoch ||
+                    volume->standby_attach_epoch == record.lease_epoch ||
+                    (volume->standby_holder == holder_ && !record.is_superseded));
 }
 
 void LeaseClient::check_destination(const std::string& tenant, VolumeId volume_id) const {

@@ -165,6 +165,10 @@ std::string Api::delete_volume(const ApiRequest& request) {
 
 std::string Api::attach_volume(const ApiRequest& request) {
   auto attach = decode_identified_request<api::AttachRequest>(request);
+  // An emptied database also lacks the request's tenant, and kNotFound would fence the holder.
+  if (attach.expected_lease_epoch)
+    database_.execute_request({},
+                              [](const Context& context) { check_volume_history(context.state); });
   return execute_request(
       request,
       [&](const Context& context) {
