@@ -31,7 +31,7 @@ class CheckedDisk:
             self.handle.poll(1000)
 
     def check_request_waits(self, cookie):
-        """Fails if the request completes or fails within 3 s, which exceeds the read lease."""
+        """Fails if the request completes or fails within 3 s."""
         deadline = time.monotonic() + 3
         while time.monotonic() < deadline:
             self.handle.poll(100)

@@ -9,8 +9,8 @@ using namespace std::chrono_literals;
 
 using Duration = std::chrono::nanoseconds;
 
-// A monotonic clock that counts suspend, as the read lease requires. Only drivers such as the
-// reactor call now(): protocol, scheduler and store code receive the time as a parameter.
+// A monotonic clock that counts suspend. Only drivers such as the reactor call
+// now(): protocol, scheduler and store code receive the time as a parameter.
 struct BootClock {
   using duration = Duration;
   using rep = duration::rep;

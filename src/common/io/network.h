@@ -103,14 +103,9 @@ class Listener {
   virtual std::unique_ptr<DatagramSocket> open_datagram_socket() { return nullptr; }
 };
 
-// Names a running kernel. Its processes share a clock, which stops if their virtual machine pauses.
-using BootId = std::array<char, 40>;
-
 class Network {
  public:
   virtual ~Network() = default;
-
-  virtual BootId get_boot_id() const = 0;
 
   // Starts to connect and never returns null. A failure makes the socket readable and closed.
   virtual std::unique_ptr<Socket> connect(const Endpoint& endpoint) = 0;

@@ -5,7 +5,6 @@
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <fstream>
 
 #include "common/reactor/datagram_socket.h"
 #include "common/reactor/socket.h"
@@ -51,15 +50,6 @@ void Reactor::remove_poller(io::Poller& poller) {
 
 std::unique_ptr<io::Socket> Reactor::connect(const Endpoint& endpoint) {
   return adopt_socket(start_tcp_connection(endpoint));
-}
-
-io::BootId Reactor::get_boot_id() const {
-  static const io::BootId boot_id = [] {
-    io::BootId id{};
-    std::ifstream("/proc/sys/kernel/random/boot_id").read(id.data(), id.size());
-    return id;
-  }();
-  return boot_id;
 }
 
 std::unique_ptr<io::DatagramSocket> Reactor::open_datagram_socket(const Endpoint& endpoint) {

@@ -45,7 +45,6 @@ class Reactor final : public io::Network {
   void add_poller(io::Poller& poller);
   void remove_poller(io::Poller& poller);
 
-  io::BootId get_boot_id() const override;
   std::unique_ptr<io::Socket> connect(const Endpoint& endpoint) override;
   std::unique_ptr<io::DatagramSocket> open_datagram_socket(const Endpoint& endpoint) override;
   TcpListener listen_tcp(const Endpoint& endpoint);

@@ -20,8 +20,6 @@ struct EngineOptions {
   std::size_t preallocated_bytes = std::size_t{8} << 20;
   // How long a shard may leave a ping unanswered, beyond its usual round-trip time.
   Duration ping_timeout = 40ms;
-  // Must be the same for all clients of a cluster.
-  Duration read_lease = 2s;
   // Repeats a failed connection or handshake at once. That finds a restarted shard up to a second
   // sooner, and is off because the client spins for as long as the shard is down. Set it only to
   // test shards against a reconnect storm. See journal/reconnect-storm.md.

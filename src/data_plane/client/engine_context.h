@@ -21,8 +21,7 @@ struct EngineContext {
                          .skips_startup_window = options.skips_startup_window,
                          .on_version_mismatch = options.on_version_mismatch,
                          .edit_request = options.edit_request}),
-        holders{.connection_pool = connection_pool, .buffer_pool = buffer_pool},
-        read_lease_duration(options.read_lease) {}
+        holders{.connection_pool = connection_pool, .buffer_pool = buffer_pool} {}
 
   Duration get_saturation_time() const {
     return timers.get_time() - std::min(saturation_start, timers.get_time());
@@ -34,7 +33,6 @@ struct EngineContext {
   transport::ConnectionContext connections{core};
   transport::ConnectionPool connection_pool;
   replication::HolderContext holders;
-  const Duration read_lease_duration;
   // Tenants share the core's time for encrypting and sending, as they share a shard.
   qos::SelectableScheduler scheduler{qos::SchedulerRole::kClient};
   // Since then, the scheduler has had more slices than the core can issue.

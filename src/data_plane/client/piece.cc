@@ -98,8 +98,7 @@ void Piece::on_blocks(std::span<const wire::ReceivedBlock> blocks) {
 }
 
 void Piece::on_list(const wire::ReceivedList& list) {
-  pending_.allocation_map->add_listing(owner_.layout, stripe_index_, list,
-                                       write.extent.get_end_block());
+  list_ = std::make_unique<wire::ReceivedList>(list);
 }
 
 void Piece::on_completion(StatusCode code, qos::Phase phase) {
@@ -118,7 +117,12 @@ void Piece::on_completion(StatusCode code, qos::Phase phase) {
     kind = Kind::kWrite;
     return holder_.submit(*this);
   }
-  if (code != StatusCode::kOk) pending_.code = code;
+  if (code != StatusCode::kOk) {
+    pending_.code = code;
+  } else if (list_) {
+    pending_.allocation_map->add_listing(owner_.layout, stripe_index_, *list_,
+                                         write.extent.get_end_block());
+  }
   start_followers(code == StatusCode::kOk);
   write.data = {};
   owner_.on_piece_completion(*this);
@@ -189,8 +193,10 @@ void Piece::copy_to_request(std::span<const wire::ReceivedBlock> blocks) {
 
 void Piece::modify_block(const wire::ReceivedBlock& block) {
   // Trimming part of a block that holds nothing must not allocate it.
-  if (operation_ == Operation::kTrim && block.data.empty()) return;
-  write.extent.kind = ExtentKind::kData;
+  const bool has_data = operation_ != Operation::kTrim || !block.data.empty();
+  write.extent.kind = has_data ? ExtentKind::kData : ExtentKind::kTrim;
+  write.data = {};
+  if (!has_data) return;
   write.data = owner_.buffer_pool.allocate(1);
   std::byte* const plaintext = write.data.get_bytes().data();
   decrypt_block(offset_bytes_ / kBlockBytes, block, plaintext);

@@ -124,6 +124,7 @@ class Piece : public replication::StripeOperation,
   bool is_sent_ = false;
   bool is_started_ = false;
   replication::OperationList followers_;
+  std::unique_ptr<wire::ReceivedList> list_;  // From on_list until on_completion.
 };
 
 }  // namespace keel::client

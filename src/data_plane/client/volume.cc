@@ -35,7 +35,6 @@ LeasedVolume::LeasedVolume(EngineContext& context, const wire::Lease& lease,
       observer_(observer),
       holder_name_(lease.holder),
       timer_([this] { advance_state(); }),
-      read_lease_(context.read_lease_duration),
       accounting_(context.timers, observer, lease.volume_id),
       pipeline_(context, lease, options, holders_, accounting_),
       granted_sizes_bytes_(lease.stripes.size(), lease.size_bytes),
@@ -56,16 +55,17 @@ void LeasedVolume::start_lease(const wire::Lease& lease) {
     settings_revision_ = std::max(settings_revision_, grant.capability.issued_revision);
     if (index == holders_.size()) {
       holders_.emplace_back(context_.holders, holder_observer, pipeline_.service_counters,
-                            read_lease_, grant);
+                            confirmations_, grant);
       continue;
     }
     // The new holder has the old one's address, to which the pieces refer.
     holders_[index].add_counters(earlier_counters_);
     std::destroy_at(&holders_[index]);
     std::construct_at(&holders_[index], context_.holders, holder_observer,
-                      pipeline_.service_counters, read_lease_, grant);
+                      pipeline_.service_counters, confirmations_, grant);
   }
-  set_exclusive_time(lease.is_takeover ? kNever : kImmediately);
+  is_exclusive_ = false;
+  if (!lease.is_takeover) set_exclusive();
   last_snapshot_id_ = {};
   update_grants(lease.stripes);
   // A previous holder may have begun this snapshot, so its markers must precede every write.
@@ -197,9 +197,9 @@ void LeasedVolume::fence() {
   on_stripe_change();
 }
 
-void LeasedVolume::set_exclusive_time(TimePoint time) {
-  exclusive_time_ = time;
-  for (Holder& holder : holders_) holder.set_first_write_time(time);
+void LeasedVolume::set_exclusive() {
+  is_exclusive_ = true;
+  for (Holder& holder : holders_) holder.set_exclusive();
 }
 
 void LeasedVolume::advance_state() {
@@ -248,11 +248,8 @@ void LeasedVolume::step_fencing_query() {
 }
 
 void LeasedVolume::step_lease() {
-  const TimePoint now = context_.timers.get_time();
-  // A previous holder can renew its read lease through any one stripe.
-  if (exclusive_time_ == kNever && std::ranges::all_of(holders_, &Holder::has_promises))
-    set_exclusive_time(now + read_lease_.get_takeover_delay());
-  if (exclusive_time_ > now) context_.timers.schedule(timer_, exclusive_time_);
+  // A previous holder can confirm its reads through any one stripe.
+  if (!is_exclusive_ && std::ranges::all_of(holders_, &Holder::has_promises)) set_exclusive();
   if (state_ == VolumeState::kAttaching) {
     pipeline_.discard_bursts();  // Some stripes serve before the last one has taken over.
     if (std::ranges::all_of(holders_, &Holder::has_taken_over)) {
@@ -289,7 +286,7 @@ void LeasedVolume::continue_detach() {
     return context_.timers.schedule(timer_, deadline);
   }
   // If this holder's own wait has not ended, its predecessor may still read.
-  report_.is_releasable = exclusive_time_ <= now;
+  report_.is_releasable = is_exclusive_;
   ++report_.report_number;
   stop(VolumeState::kDetached, StatusCode::kDetached);
 }
@@ -302,12 +299,11 @@ void LeasedVolume::stop(VolumeState state, StatusCode code) {
 }
 
 bool LeasedVolume::update_report() {
-  const bool is_exclusive = exclusive_time_ <= context_.timers.get_time();
   if (std::ranges::equal(report_.stripes, holders_, {}, {}, &Holder::get_report) &&
-      report_.is_exclusive == is_exclusive && report_.suspension == suspension_) {
+      report_.is_exclusive == is_exclusive_ && report_.suspension == suspension_) {
     return false;
   }
-  report_.is_exclusive = is_exclusive;
+  report_.is_exclusive = is_exclusive_;
   report_.suspension = suspension_;
   report_.stripes.clear();
   for (const Holder& holder : holders_) report_.stripes.push_back(holder.get_report());

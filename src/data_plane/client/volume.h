@@ -41,7 +41,7 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   void start_snapshot(const wire::StripeGrant& grant);
   void step_snapshot();
   void queue_markers();
-  void set_exclusive_time(TimePoint time);
+  void set_exclusive();
   void advance_state();
   void check_fencing();
   void step_fencing_query();
@@ -56,7 +56,7 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   VolumeObserver& observer_;
   const std::string holder_name_;
   Timer timer_;
-  replication::ReadLease read_lease_;
+  replication::VolumeConfirmations confirmations_;
   std::deque<replication::Holder> holders_;
   VolumeAccounting accounting_;
   RequestPipeline pipeline_;
@@ -73,7 +73,7 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   TimePoint lease_request_time_ = kImmediately;  // The earliest.
   std::optional<wire::Suspension> suspension_;
   replication::HolderCounters earlier_counters_;  // Under the attachment's earlier leases.
-  TimePoint exclusive_time_ = kNever;             // From then on, no previous holder reads.
+  bool is_exclusive_ = false;                     // No previous holder can confirm a new read.
   Revision settings_revision_{};
   SnapshotId last_snapshot_id_{};
   std::optional<TimePoint> marker_deadline_;  // Set while its markers wait for earlier writes.

@@ -147,6 +147,10 @@ class Scheduler {
   // These take effect after the flow's next dispatch, and leave its reservation alone.
   // Charges work that was unknown at dispatch against the flow's weight.
   void add_cost(Flow& flow, Duration cost) const { add_weight_debt(flow, cost, cost); }
+  // The same for a small `cost`, which must not cancel the debt of requests of `request_cost`.
+  void add_cost(Flow& flow, Duration cost, Duration request_cost) const {
+    add_weight_debt(flow, cost, request_cost);
+  }
   // Keeps the flow out of Phase::kWeight for a further `duration`, even if nobody competes.
   static void pause(Flow& flow, Duration duration, TimePoint now);
   // Counts blocks that another flow has been served against the byte limit of `flow`, which then

@@ -58,7 +58,7 @@ bool suspects_network(const StripeGroup& group, Pair best) {
 }  // namespace
 
 Holder::Holder(HolderContext& context, HolderObserver& observer,
-               const qos::ServiceCounters& counters, ReadLease& read_lease,
+               const qos::ServiceCounters& counters, VolumeConfirmations& confirmations,
                const wire::StripeGrant& grant)
     : context_(context),
       observer_(observer),
@@ -67,7 +67,7 @@ Holder::Holder(HolderContext& context, HolderObserver& observer,
       repair_(group_),
       recovery_(group_, repair_),
       bypass_(group_, context.buffer_pool, context.hedge_budget),
-      reads_(group_, repair_, read_lease, context.hedge_budget),
+      reads_(group_, repair_, confirmations, context.hedge_budget),
       combined_reads_(group_, reads_),
       writes_(group_, recovery_, bypass_),
       snapshots_([this](StripeOperation& operation) { submit(operation); },
@@ -159,8 +159,8 @@ void Holder::update_grant(const wire::StripeGrant& grant) {
   request_step();
 }
 
-void Holder::set_first_write_time(TimePoint time) {
-  writes_.set_first_write_time(time);
+void Holder::set_exclusive() {
+  writes_.set_exclusive();
   request_step();
 }
 
@@ -228,6 +228,7 @@ void Holder::run_step() {
     if (repair_.advance_round()) reads_.retry_corrupt();
   }
   if (may_read()) reads_.hedge_late_reads();
+  reads_.get_confirmer().repeat_overdue_checks();
   if (is_serving() && idle_failover_time_ == kNever) {
     // After an idle period, a view is still accepted while its channels open again.
     const std::optional<Pair> pair = bypass_.is_active()
@@ -383,9 +384,6 @@ void Holder::propose_view(Pair pair) {
 }
 
 void Holder::enter_accepted_view() {
-  for (const std::uint32_t slot : group_.get_pair().get_slots()) {
-    reads_.extend_lease(group_.get_link(slot), view_change_->get_start_time());
-  }
   if (!group_.has_served()) observer_.on_stripe_change();
   group_.accept_view(view_change_->get_delta_base());
   set_state(State::kServing);
@@ -468,10 +466,11 @@ void Holder::update_report() {
 void Holder::on_reply(MemberLink& link, const wire::Frame& frame) {
   if (is_fenced()) return;
   const wire::FrameHeader& header = frame.header;
-  reads_.record_shard_time(link, header.shard_time_ns);
   // The reply has returned credit.
   if (view_change_ || reads_.has_queued() || writes_.has_queued())
     link_once(context_.runnable, *this);
+  if (ReadConfirmer::is_epoch_check(header))
+    return reads_.get_confirmer().handle_reply(link, header);
   if (combined_reads_.handle_reply(link, frame)) return;
   switch (header.type) {
     case MessageType::kPromise:
@@ -493,15 +492,10 @@ void Holder::on_reply(MemberLink& link, const wire::Frame& frame) {
   }
 }
 
-TimePoint Holder::get_send_time(const wire::FrameHeader& header) const {
-  return std::min(TimePoint{Duration{header.request_id}}, group_.get_time());
-}
-
 void Holder::handle_renewal(MemberLink& link, const wire::FrameHeader& header) {
   link.is_renewing = false;
   if (header.result == wire::Result::kStaleView) return;
   if (header.result != wire::Result::kOk) return group_.penalize_link(link);
-  reads_.extend_lease(link, get_send_time(header));
   if ((header.flags & wire::kFlagCommit) != 0) {
     link.committed_view_id = header.view_id;
     link.committed_through = header.settled_through;
@@ -534,7 +528,6 @@ bool Holder::handle_view_reply(MemberLink& link, const wire::Frame& frame) {
   if (header.type != MessageType::kAppend || header.result != wire::Result::kOk || !status) {
     return false;
   }
-  reads_.extend_lease(link, get_send_time(header));
   writes_.record_stored(link.slot, status->last_sequence);
   writes_.acknowledge_writes(link.member_id, header.phase, header.shard_times);
   return true;

@@ -43,15 +43,14 @@ class HolderObserver {
 // the control plane. docs/design/replication.md states the rules.
 class Holder final : public ListNode<Holder>, private LinkObserver {
  public:
-  // `counters` and `read_lease` are the volume's.
+  // `counters` and `confirmations` are the volume's.
   Holder(HolderContext& context, HolderObserver& observer, const qos::ServiceCounters& counters,
-         ReadLease& read_lease, const wire::StripeGrant& grant);
+         VolumeConfirmations& confirmations, const wire::StripeGrant& grant);
   ~Holder() override { context_.hedge_budget.remove_stripe(); }
 
   // Queues `operation`. Overlapping writes take effect in the order of submission.
   void submit(StripeOperation& operation);
-  // Sends what it can. The core's time must have been read after the application submitted the
-  // queued reads, because the read lease is checked against it.
+  // Sends what it can.
   void send_requests();
 
   // The snapshot holds every write that has completed, and none that is submitted later.
@@ -66,10 +65,10 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   // Returns the higher congestion of the paths to the pair. See transport::CongestionDetector.
   double get_congestion() const;
 
-  // No previous holder can renew its read lease through this stripe any more.
+  // No previous holder can confirm a read through this stripe any more.
   bool has_promises() const { return !takeover_; }
-  // New writes wait until this call, and then until `time`, from which no previous holder reads.
-  void set_first_write_time(TimePoint time);
+  // New writes wait until this call, after which no previous holder can confirm a new read.
+  void set_exclusive();
   // No further write of a previous holder can take effect. That takes an accepted view: after the
   // promises alone, a later holder could still adopt a write that reached the third member.
   bool has_taken_over() const { return group_.has_served(); }
@@ -130,8 +129,6 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   bool flush_members();
   void update_report();
 
-  // Returns the time that a kRenew or kAppend, and so its reply, carries as its request_id.
-  TimePoint get_send_time(const wire::FrameHeader& header) const;
   void handle_renewal(MemberLink& link, const wire::FrameHeader& header);
   // Returns false if a working member does not give this reply.
   bool handle_view_reply(MemberLink& link, const wire::Frame& frame);

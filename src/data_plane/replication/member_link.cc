@@ -42,9 +42,6 @@ bool MemberLink::has_space_for(const Extent& extent) const {
 void MemberLink::on_reply(const wire::Frame& frame) {
   const wire::FrameHeader& header = frame.header;
   record_flags(header.flags);
-  // A shard that has restarted may have another clock.
-  if (header.type == MessageType::kOpen || header.result == wire::Result::kLeaseEnded)
-    shard_clock.restart({header.shard_time_ns, reply_time});
   if (header.type == MessageType::kOpen || header.result == wire::Result::kStaleView) {
     const auto status = wire::read_body<wire::MemberStatus>(frame).value_or(wire::MemberStatus{});
     if (get_epoch(status.promised_view_id) > lease_epoch_)
@@ -63,6 +60,7 @@ void MemberLink::on_reply(const wire::Frame& frame) {
 
 void MemberLink::on_reset() {
   is_renewing = false;
+  checked_read_count = 0;
   observer_.on_reset(*this);
 }
 

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <vector>
 
-#include "data_plane/replication/read_lease.h"
 #include "data_plane/transport/channel.h"
 #include "data_plane/wire/lease.h"
 
@@ -79,9 +78,9 @@ class MemberLink final : private transport::ChannelObserver {
   TimePoint reply_time;
 
   bool is_renewing = false;
-  // The member had not promised a later holder at this time.
-  TimePoint renewal_time;
-  ShardClock shard_clock;
+  // The member had not promised a later holder when this many of the volume's reads were submitted.
+  std::uint64_t confirmed_read_count = 0;
+  std::uint64_t checked_read_count = 0;  // Of the last epoch check that may still succeed.
   // These are the view and the member's settled_through at its last renewal with kFlagCommit.
   ViewId committed_view_id{};
   Sequence committed_through{};

@@ -5,27 +5,28 @@
 #include <vector>
 
 #include "data_plane/replication/hedge_budget.h"
+#include "data_plane/replication/read_confirmation.h"
 #include "data_plane/replication/stripe_group.h"
 #include "data_plane/replication/stripe_operation.h"
 
 namespace keel::replication {
 
-// The reads and listings of one stripe: the read lease, the choice of a replica, hedges and
-// retries.
+// The reads and listings of one stripe: the choice of a replica, hedges and retries.
 class ReadPath {
  public:
-  ReadPath(StripeGroup& group, BlockRepair& repair, ReadLease& lease, HedgeBudget& budget)
-      : group_(group), repair_(repair), lease_(lease), budget_(budget) {}
+  ReadPath(StripeGroup& group, BlockRepair& repair, VolumeConfirmations& confirmations,
+           HedgeBudget& budget)
+      : group_(group), repair_(repair), confirmer_(group, confirmations), budget_(budget) {}
 
   void enqueue(StripeOperation& operation) {
-    operation.enqueue_time_ = group_.get_time();
+    confirmer_.record_submission(operation);
     queued_.push_back(operation);
     barrier_count_ += operation.is_barrier ? 1 : 0;
   }
-  bool has_barrier() const { return barrier_count_ > 0; }
+  bool has_barrier() const { return barrier_count_ > 0 || confirmer_.has_barrier(); }
   bool has_queued() const { return !queued_.empty(); }
   bool is_idle() const {
-    return queued_.empty() && awaiting_repair_.empty() &&
+    return queued_.empty() && awaiting_repair_.empty() && confirmer_.is_idle() &&
            std::ranges::none_of(in_flight_, &SentRead::operation);
   }
 
@@ -40,11 +41,7 @@ class ReadPath {
   std::uint64_t get_hedge_count() const { return hedge_count_; }
   // Requires a reply in the current view. Returns false if a working member does not give it.
   [[nodiscard]] bool handle_reply(MemberLink& link, const wire::Frame& frame);
-  // Records that `link` had no later holder's promise at `send_time`.
-  void extend_lease(MemberLink& link, TimePoint send_time) const;
-  void record_shard_time(MemberLink& link, std::uint64_t shard_time_ns) const {
-    link.shard_clock.record_reading({shard_time_ns, group_.get_time()}, lease_);
-  }
+  ReadConfirmer& get_confirmer() { return confirmer_; }
 
   void retry_in_flight();
   void retry_corrupt();
@@ -64,26 +61,13 @@ class ReadPath {
 
   void send_read(MemberLink& replica, std::uint32_t request_id);
   bool can_serve(const MemberLink& replica, const StripeOperation& operation) const;
-  std::optional<std::uint64_t> get_lease_end_ns(const MemberLink& replica) const {
-    return replica.shard_clock.get_lease_end_ns(lease_, group_.get_time());
-  }
-  // Returns the time on the clock of `replica` until which it may answer `operation`.
-  std::optional<std::uint64_t> get_read_deadline_ns(const MemberLink& replica,
-                                                    const StripeOperation& operation) const;
-  // Whether one paused machine can stop the clocks of the holder and of `replica`, and still leave
-  // two members to a later holder.
-  bool shares_clock(const MemberLink& replica) const;
-  // Asks the members whether this holder is still the latest, so that `operation` needs no lease.
-  void confirm_epoch(const StripeOperation& operation);
-  void renew_ended_lease();
-  void renew_lease_early(const MemberLink& read_replica);
   MemberLink* choose_replica(const StripeOperation& operation);
   bool handle_first_reply(StripeOperation& operation, MemberLink& link, const wire::Frame& frame);
   void handle_corruption(StripeOperation& operation, const MemberLink& link);
 
   StripeGroup& group_;
   BlockRepair& repair_;
-  ReadLease& lease_;
+  ReadConfirmer confirmer_;
   HedgeBudget& budget_;
   OperationList queued_;
   OperationList awaiting_repair_;

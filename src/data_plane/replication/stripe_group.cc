@@ -109,6 +109,7 @@ void StripeGroup::disconnect() {
     if (!link) continue;
     link->channel.close();
     link->is_renewing = false;
+    link->checked_read_count = 0;
   }
 }
 
@@ -174,14 +175,11 @@ void StripeGroup::send_write(MemberLink& link, wire::FrameHeader header, const W
       write.data);
 }
 
-void StripeGroup::send_renewal(MemberLink& link, std::uint8_t flags, qos::Priority priority) {
+void StripeGroup::send_renewal(MemberLink& link, std::uint8_t flags) {
   if (link.is_renewing || !link.is_usable()) return;
   link.is_renewing = true;
   if (has_served_) flags |= wire::kFlagConfirm;
-  send_request(link, {.type = wire::MessageType::kRenew,
-                      .flags = flags,
-                      .request_id = wire::to_nanoseconds(get_time()),
-                      .priority = priority});
+  send_request(link, {.type = wire::MessageType::kRenew, .flags = flags});
 }
 
 }  // namespace keel::replication

@@ -111,8 +111,7 @@ class StripeGroup {
   void send_write(MemberLink& link, wire::FrameHeader header, const Write& write,
                   Sequence previous_sequence = {});
   // Does nothing if the link is not usable or is already renewing.
-  void send_renewal(MemberLink& link, std::uint8_t flags = 0,
-                    qos::Priority priority = qos::Priority::kBulk);
+  void send_renewal(MemberLink& link, std::uint8_t flags = 0);
 
  private:
   transport::ConnectionPool& pool_;

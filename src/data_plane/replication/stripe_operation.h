@@ -20,12 +20,13 @@ class StripeOperation : public ListNode<StripeOperation> {
     kRead,
     kList,
     kWrite,
-    kLeaseCheck,  // A read that has its data already, so a replica only checks the read lease.
+    kLeaseCheck,  // A read that has its data already, and needs only its confirmation.
   };
 
   virtual ~StripeOperation() = default;
 
   // One of these precedes the successful completion of kRead and kList. No block is kCorrupt.
+  // The result may be outdated until then, and is delivered again if the operation is resubmitted.
   virtual void on_blocks(std::span<const wire::ReceivedBlock> /*blocks*/) {}
   virtual void on_list(const wire::ReceivedList& /*list*/) {}
   // `code` is kOk, kNoSpace or kCorrupt. `phase` is that in which the shard served the operation.
@@ -59,9 +60,13 @@ class StripeOperation : public ListNode<StripeOperation> {
   virtual std::uint8_t take_cap_flags() { return 0; }
 
  private:
+  friend class ReadConfirmer;
   friend class ReadPath;
 
-  TimePoint enqueue_time_;
+  std::uint64_t read_number_ = 0;  // See VolumeConfirmations.
+  // While an answered read waits for its confirmation: when to ask all members, and its phase.
+  TimePoint check_deadline_;
+  qos::Phase phase_ = qos::Phase::kWeight;
   std::uint8_t corrupt_slot_mask_ = 0;
   std::array<wire::CorruptionId, 2> corruption_ids_{};  // Each replica reported this last.
   std::optional<BlockRepair::RoundNumber> repair_round_;

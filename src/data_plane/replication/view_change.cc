@@ -9,11 +9,7 @@ using wire::Result;
 
 ViewChange::ViewChange(StripeGroup& group, WritePath& writes, Recovery& recovery,
                        const Bypass& bypass, Pair pair, qos::Priority priority)
-    : group_(group),
-      writes_(writes),
-      recovery_(recovery),
-      start_time_(group.get_time()),
-      priority_(priority) {
+    : group_(group), writes_(writes), recovery_(recovery), priority_(priority) {
   group.propose_view(pair);
   writes.begin_view();
   for (const std::uint32_t slot : pair.get_slots()) {

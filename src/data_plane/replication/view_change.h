@@ -26,7 +26,6 @@ class ViewChange {
   [[nodiscard]] bool handle_reply(MemberLink& link, const wire::Frame& frame);
 
   bool is_accepted() const;
-  TimePoint get_start_time() const { return start_time_; }
   // Returns when the first sync started, or kNever.
   TimePoint get_sync_time() const { return sync_time_; }
   // Returns the highest delta_base of a member that has accepted.
@@ -62,7 +61,6 @@ class ViewChange {
   StripeGroup& group_;
   WritePath& writes_;
   Recovery& recovery_;
-  const TimePoint start_time_;
   const qos::Priority priority_;
   TimePoint sync_time_ = kNever;
   Sequence delta_base_{};

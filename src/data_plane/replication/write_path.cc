@@ -54,10 +54,7 @@ bool WritePath::start_next() {
   StripeOperation& operation = queued_.front();
   Extent& extent = operation.write.extent;
   // A marker changes nothing that a previous holder can read.
-  if (group_.get_time() < first_write_time_ && extent.kind != ExtentKind::kSnapshot) {
-    group_.schedule_step(first_write_time_);
-    return false;
-  }
+  if (!is_exclusive_ && extent.kind != ExtentKind::kSnapshot) return false;
   if (!has_window(operation)) return false;
   if (!bypass_.admits_write(operation.is_conforming())) return false;
   const auto slots = group_.get_pair().get_slots();
@@ -84,7 +81,6 @@ bool WritePath::start_next() {
     group_.send_write(group_.get_link(slot),
                       {.type = wire::MessageType::kAppend,
                        .flags = slot == wire::kCandidateSlot ? std::uint8_t{0} : flags,
-                       .request_id = wire::to_nanoseconds(operation.send_time),
                        .priority = operation.priority,
                        .slack_us = operation.slack_us},
                       operation.write, previous_sequence);

@@ -19,7 +19,7 @@ class WritePath {
 
   // Starts with the unsettled writes of earlier holders.
   void adopt_writes(std::vector<Write> writes);
-  void set_first_write_time(TimePoint time) { first_write_time_ = time; }
+  void set_exclusive() { is_exclusive_ = true; }
 
   void enqueue(StripeOperation& operation) { queued_.push_back(operation); }
   bool has_queued() const { return !queued_.empty(); }
@@ -79,7 +79,7 @@ class WritePath {
   Sequence last_assigned_;
   Sequence snapshots_through_{};  // No settled snapshot marker is above it.
   std::array<Sequence, wire::kSlotCount> stored_through_{};
-  TimePoint first_write_time_ = kNever;
+  bool is_exclusive_ = false;  // See Holder::set_exclusive.
   TimePoint last_trim_time_;
   TimePoint witness_wait_start_ = kNever;  // A full witness has stopped all data since.
   std::list<AdoptedWrite> adopted_;

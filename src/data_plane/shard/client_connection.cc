@@ -30,7 +30,7 @@ ClientConnection::ClientConnection(ShardContext& context, RequestRouter& router,
   attach_socket(std::move(socket));
   attach_port(port, challenge);
   send({.type = MessageType::kHello, .protocol_version = wire::kProtocolVersion},
-       {get_object_bytes(wire::Hello{challenge, context.peer_pool.get_network().get_boot_id()})});
+       {get_object_bytes(wire::Hello{challenge})});
   context.timers.schedule(authentication_timer_,
                           context.timers.get_time() + kAuthenticationTimeout);
 }

@@ -22,6 +22,7 @@ void ReadRequest::start(const wire::Frame& frame) {
   if (!admit(is_valid, read_.block_count)) return;
   if (read_.block_count > 0) return enqueue(get_context().get_read_cost(read_), read_.block_count);
   grant_priority();
+  get_context().charge_epoch_check(get_flow());
   finish_with_status(Result::kOk);
 }
 

@@ -30,8 +30,6 @@ Result apply_header(Session& session, const wire::FrameHeader& header) {
   }
   HostedMember& member = *session.member;
   if (member.get_protocol().is_stale(header.view_id)) return Result::kStaleView;
-  if (wire::to_nanoseconds(session.context.timers.get_time()) >= header.lease_end_ns)
-    return Result::kLeaseEnded;
   if (member.get_protocol().apply_header(header)) {
     member.promise_commit_index = session.context.store.request_commit();
     // They would be rejected at dispatch anyway; this way they are not charged, and the view change

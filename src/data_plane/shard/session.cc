@@ -25,7 +25,6 @@ void Session::send_reply(wire::FrameHeader header, wire::Result result,
                          const wire::ShardTimes& times, qos::Priority priority) const {
   if (connection == nullptr) return;
   header.result = result;
-  header.shard_time_ns = wire::to_nanoseconds(context.timers.get_time());
   header.shard_times = times;
   header.credit_window = context.members.get_credit_window();
   header.shard_times.backlog_block_count =

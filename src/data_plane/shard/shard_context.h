@@ -51,6 +51,13 @@ struct ShardContext {
     if (cost > task.cost) dispatcher.get_scheduler().add_cost(flow, cost - task.cost);
   }
 
+  // Charges a read of no blocks, which bypasses the scheduler.
+  void charge_epoch_check(qos::Flow& flow) {
+    const qos::CostModel& model = options.cost_model;
+    dispatcher.get_scheduler().add_cost(flow, model.cpu_read.per_request,
+                                        model.get_write_cost(kChunkBlockCount));
+  }
+
   // Charges the background work that `task`, which has just written to `member`, adds to the store.
   void charge_write(qos::Flow& flow, HostedMember& member, const Task& task) {
     if (const std::uint64_t page_count = member.get_store().take_dirtied_page_count()) {

@@ -76,7 +76,6 @@ void AcceptRequest::execute() {
 
 void RenewRequest::start(const wire::Frame& /*frame*/) {
   if (!admit(true, 1)) return;
-  if (header_.priority != qos::Priority::kBulk) grant_priority();  // A read waits for it.
   HostedMember& member = get_member();
   replication::Member& protocol = member.get_protocol();
   if ((header_.flags & wire::kFlagConfirm) != 0) protocol.mark_confirmed();

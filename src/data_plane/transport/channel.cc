@@ -76,8 +76,6 @@ Health Channel::get_health() const {
   return is_refused_ ? Health::kRefused : connection_->get_estimator().get_health();
 }
 
-bool Channel::is_local() const { return connection_ != nullptr && connection_->is_local(); }
-
 bool Channel::is_slow() const {
   return connection_ != nullptr && connection_->get_estimator().is_slow();
 }

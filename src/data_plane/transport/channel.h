@@ -52,8 +52,6 @@ class Channel : public ListNode<Channel> {
 
   bool is_open() const { return is_open_; }
   Health get_health() const;
-  // See ShardConnection::is_local.
-  bool is_local() const;
   // HealthEstimator describes these four functions. Recording requires is_open().
   bool is_slow() const;
   Duration get_round_trip() const;

@@ -163,7 +163,6 @@ bool ShardConnection::handle_hello(const wire::Frame& frame) {
   const auto hello = wire::read_body<wire::Hello>(frame);
   if (!hello) return false;
   challenge_ = hello->challenge;
-  is_local_ = hello->boot_id == pool_.get_network().get_boot_id();
   attach_port(pool_.get_datagram_port(key_.endpoint), challenge_, key_.endpoint);
   if (std::exchange(was_established_, true)) {
     // The random challenge differs between clients, even if their own seeds do not.

@@ -32,8 +32,6 @@ class ShardConnection final : public Connection {
   void measure_queue(unsigned repeat_count = 0);
   bool is_established() const { return is_established_; }
   const wire::Challenge& get_challenge() const { return challenge_; }
-  // The shard ran on this machine at its last kHello.
-  bool is_local() const { return is_local_; }
 
   // Returns a new channel_id, whose replies go to `channel` until it is unregistered.
   std::uint32_t register_channel(Channel& channel);
@@ -85,7 +83,6 @@ class ShardConnection final : public Connection {
   bool was_established_ = false;
   bool has_reported_version_ = false;
   wire::Challenge challenge_{};
-  bool is_local_ = false;
   std::uint32_t backlog_block_count_ = 0;
   TimePoint backlog_time_;
   HealthEstimator estimator_;

@@ -54,7 +54,6 @@ enum class Result : std::uint8_t {
   kNoSpace,
   kCorrupt,
   kSourceFailed,  // The source of kSync or kRepair is unreachable or refused.
-  kLeaseEnded,    // The request arrived after its lease_end_ns.
 };
 
 // Flags of requests. A reply repeats them.
@@ -110,8 +109,6 @@ inline std::uint32_t to_microseconds(Duration duration) {
   return std::min<Duration::rep>((duration + 500ns) / 1us, UINT32_MAX);
 }
 
-inline std::uint64_t to_nanoseconds(TimePoint time) { return time.time_since_epoch().count(); }
-
 struct FrameHeader {
   std::uint32_t checksum = 0;  // CRC32C of the rest of the header and the body
   // Of the last three fields and the body. Every protocol version has this field count from
@@ -139,12 +136,7 @@ struct FrameHeader {
   // How long a bulk frame may wait for others to share its packet. A reply repeats it.
   // In a conforming request: what the volume's last small one spent outside the shard's media.
   std::uint16_t slack_us = 0;
-  // The times are on the shard's clock. See replication/read_lease.h.
-  union {
-    std::uint64_t lease_end_ns = UINT64_MAX;  // Requests: kRead and kList must arrive before it.
-    std::uint64_t shard_time_ns;              // Replies.
-    std::uint64_t protocol_version;           // kHello.
-  };
+  std::uint64_t protocol_version = 0;  // Only in kHello.
   // Each side of a connection numbers its frames from zero. Both fields hold the low 32 bits.
   std::uint32_t frame_index = 0;
   std::uint32_t received_frame_count = 0;  // Acknowledges the peer's frames.

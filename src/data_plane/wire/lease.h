@@ -100,8 +100,9 @@ struct Lease {
   LeaseEpoch lease_epoch{};
   std::uint64_t size_bytes = 0;  // A multiple of 512.
   VolumeKey volume_key{};
-  // Whether a previous holder may still read, so that the first write must wait for its read lease.
-  // False only for a new volume, and if the previous holder has stopped after its own wait.
+  // Whether a previous holder may still read, so that the first write must wait for the promises of
+  // all stripes. False only for a new volume, and if the previous holder has stopped after its
+  // wait.
   bool is_takeover = false;
   std::vector<StripeGrant> stripes;
   std::string holder;

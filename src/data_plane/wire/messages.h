@@ -20,7 +20,6 @@ inline constexpr std::uint64_t kProtocolVersion = 3;
 // kHello. Every protocol version keeps the layout of its header and of protocol_version.
 struct Hello {
   Challenge challenge{};
-  std::array<char, 40> boot_id{};  // See io::BootId.
 };
 
 struct PingReply {
@@ -75,8 +74,8 @@ inline BlockInfo make_corrupt_block_info(Sequence sequence, CorruptionId id) {
 }
 
 // kRead. The reply is a BlockInfo for each block, and the data of those in state kData. With
-// kCorrupt, it is only the BlockInfo of the first corrupt block. A read of no blocks only
-// checks the read lease.
+// kCorrupt, it is only the BlockInfo of the first corrupt block. A read of no blocks is an
+// epoch check, which any member answers at once. See replication/read_confirmation.h.
 struct ReadRequest {
   std::uint64_t first_block = 0;
   std::uint64_t block_count = 0;

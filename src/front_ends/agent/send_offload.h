@@ -36,7 +36,6 @@ class SendOffload final : public io::Network, public io::Poller {
   // Call it for each request of the core's own volumes.
   void record_request() { has_request_ = true; }
 
-  io::BootId get_boot_id() const override { return reactor_.get_boot_id(); }
   std::unique_ptr<io::Socket> connect(const Endpoint& endpoint) override;
   std::unique_ptr<io::DatagramSocket> open_datagram_socket(const Endpoint& endpoint) override {
     return reactor_.open_datagram_socket(endpoint);

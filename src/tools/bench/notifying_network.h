@@ -14,7 +14,6 @@ class NotifyingNetwork final : public io::Network {
   NotifyingNetwork(io::Network& network, std::function<void()> on_event)
       : network_(network), on_event_(std::move(on_event)) {}
 
-  io::BootId get_boot_id() const override { return network_.get_boot_id(); }
   std::unique_ptr<io::Socket> connect(const Endpoint& endpoint) override {
     return std::make_unique<NotifyingSocket>(network_.connect(endpoint), on_event_);
   }

@@ -31,7 +31,7 @@ class VolumeUser final : private client::VolumeObserver {
   VolumeUser(data_plane_test::TestCluster& cluster, const wire::Lease& lease)
       : process_(cluster.loop),
         interface_(cluster.network, data_plane_test::kClientHost),
-        engine_(client::create_engine(interface_, {.preallocated_bytes = 0, .read_lease = 200ms})),
+        engine_(client::create_engine(interface_, {.preallocated_bytes = 0})),
         volume_(engine_->attach(lease, {}, *this)) {
     process_.add_poller(interface_);
     process_.add_poller(*engine_);

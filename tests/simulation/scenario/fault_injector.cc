@@ -222,8 +222,7 @@ void FaultInjector::schedule_attach(TrackedVolume& volume) {
 
 void FaultInjector::attach(TrackedVolume& volume, SimulatedClient& client) {
   client.create_session(volume).request_lease();
-  const Duration read_lease = scenario_.cluster.client.engine.read_lease;
-  for (const Duration delay : {Duration{3ms}, Duration{60ms}, read_lease + 60ms}) {
+  for (const Duration delay : {Duration{3ms}, Duration{60ms}, scenario_.late_burst_delay}) {
     context_.loop.schedule(random_.draw_duration(delay, delay * 5 / 4),
                            [this] { workload_.submit_burst(); });
   }

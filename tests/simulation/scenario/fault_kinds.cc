@@ -349,7 +349,7 @@ void FaultInjector::force_partitioned_takeover() {
   const std::vector<LeaseSession*> holders = cluster_.list_holders(volume);
   const auto holder = std::ranges::find_if(holders, &LeaseSession::is_current);
   if (holder == holders.end()) return force_takeover();
-  // An idle holder keeps its view, and after a read it has a fresh read lease.
+  // An idle holder keeps its view, and after a read its channels are open.
   const Duration delay = random_.draw_from({0ms, 20ms, 20ms});
   context_.loop.schedule(delay, [this, &volume, session = (*holder)->weak_from_this()] {
     if (is_stopped_ || session.expired()) return;

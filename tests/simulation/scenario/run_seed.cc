@@ -212,11 +212,11 @@ RunResult run_seed(std::uint64_t seed, TraceSink trace_sink) {
   context.network.set_options(scenario.network);
   const ClusterOptions& cluster = scenario.cluster;
   context.trace(
-      "{} nodes, log of {} blocks, small_stores={} bit_rot={} read_lease={}ms ping_timeout={}ms "
+      "{} nodes, log of {} blocks, small_stores={} bit_rot={} ping_timeout={}ms "
       "heartbeat_interval={}ms",
       cluster.node_count, cluster.node.store.log_bytes / kBlockBytes, scenario.has_small_stores,
-      scenario.has_bit_rot, cluster.client.engine.read_lease / 1ms,
-      cluster.client.engine.ping_timeout / 1ms, cluster.node.heartbeat_interval / 1ms);
+      scenario.has_bit_rot, cluster.client.engine.ping_timeout / 1ms,
+      cluster.node.heartbeat_interval / 1ms);
   Run{context, scenario}.execute();
   return {context.get_violation(), context.get_probe_counts(), context.loop.get_step_count(),
           context.loop.get_elapsed_time()};

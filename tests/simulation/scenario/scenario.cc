@@ -37,9 +37,10 @@ void draw_nodes(Random& random, Scenario& scenario) {
   policy.recovery.reservation_percent = 1;
 }
 
-void draw_clients(Random& random, ClientOptions& client) {
+void draw_clients(Random& random, Scenario& scenario) {
+  ClientOptions& client = scenario.cluster.client;
   client.engine.ping_timeout = random.draw_from<Duration>({5ms, 40ms, 40ms});
-  client.engine.read_lease = random.draw_from<Duration>({50ms, 150ms, 300ms, 2s});
+  scenario.late_burst_delay = 60ms + random.draw_from<Duration>({50ms, 150ms, 300ms, 2s});
   client.volume.request_count_max = random.draw_from({8, 4096, 4096, 4096});
   client.report_interval = random.draw_from<Duration>({200ms, 1s});
 }
@@ -125,7 +126,7 @@ Scenario draw_scenario(Random& random) {
   scenario.has_bit_rot = random.draw_chance(0.12);
   scenario.has_old_data = scenario.has_bit_rot || random.draw_chance(0.2);
   draw_nodes(random, scenario);
-  draw_clients(random, scenario.cluster.client);
+  draw_clients(random, scenario);
   scenario.network = {
       .latency = draw_latency(random),
       .buffer_bytes = random.draw_from<std::size_t>({3000, 32 << 10, 256 << 10}),
@@ -137,7 +138,7 @@ Scenario draw_scenario(Random& random) {
   scenario.control_faults.duplication_probability = random.draw_from({0.0, 0.2});
   scenario.control_faults.latency.outlier_probability = random.draw_from({0.0, 0.1});
   scenario.control_faults.latency.outlier_maximum = random.draw_from<Duration>({50ms, 1s});
-  // Two clocks may differ by twice this, and the read lease tolerates 1/64.
+  // Two clocks may differ by twice this.
   scenario.cluster.policy.holder_timeout = 4 * scenario.cluster.client.report_interval;
   scenario.clock_drift_ppm = random.draw_from({0, 100, 7000});
 

@@ -34,6 +34,7 @@ struct Scenario {
   WorkloadScenario workload;
   std::uint32_t snapshot_action_count = 0;  // Creations, clones and deletions.
 
+  Duration late_burst_delay{};  // From an attach to the last burst that follows it.
   Duration fault_period{};
   std::uint32_t fault_count = 0;
   Duration fault_duration_max{};

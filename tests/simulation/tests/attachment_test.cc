@@ -311,8 +311,7 @@ TEST_F(MigrationTest, SourceWritesWithinEightSecondsOfTheFailureOfTheDestination
   read(first_, kX);
   ASSERT_LT((context_.loop.get_time() - failure_time) / 1ms, 8000);
   write(first_, kX);
-  const Duration delay = context_.loop.get_time() - failure_time;
-  test::expect_known_issue([&] { EXPECT_LE(delay / 1ms, 8000); });
+  EXPECT_LE((context_.loop.get_time() - failure_time) / 1ms, 8000);
 }
 
 TEST_F(MigrationTest, DestinationWaitsForASilentSourceUntilItsLeasesAreReleased) {

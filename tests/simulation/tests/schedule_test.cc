@@ -42,7 +42,7 @@ class ScheduleTest : public ScriptFixture {
     return read(first_, block);
   }
 
-  // H1 keeps its read lease and reaches only A, which no later holder reaches.
+  // H1 keeps its view and reaches only A, which no later holder reaches.
   void leave_first_holder_with_one_replica() {
     for (const HostId host : {b_.get_host(), w_.get_host(), kControllerHost}) {
       context_.network.block_link(host, h1_.get_host());
@@ -239,6 +239,16 @@ TEST_F(ScheduleTest, EarlyDetachDoesNotSpareTheNextHolderItsWait) {
   EXPECT_FALSE(outcome->has_value());
 }
 
+TEST_F(ScheduleTest, DetachBeforeEveryPromiseDoesNotSpareTheNextHolderItsWait) {
+  partition(h1_.get_host(), kControllerHost);
+  for (const SimulatedNode& node : cluster_.get_nodes()) partition(h2_.get_host(), node.get_host());
+  LeaseSession& second = start_attach(h2_);
+  wait_until([&] { return second.is_holding(); });
+  second.start_detach(1s);
+  wait_until([&] { return second.is_finished(); });
+  EXPECT_TRUE(cluster_.get_record(volume_).lease.is_takeover);
+}
+
 TEST_F(ScheduleTest, ReadWaitsForAnOverlappingWriteThatWasAdopted) {
   leave_first_holder_with_one_replica();
   start_request(first_, Operation::kWrite, kX);
@@ -308,7 +318,7 @@ TEST_F(ScheduleTest, ReplacedMemberRenewsNoReadLeaseDuringAnUnansweredSwap) {
   EXPECT_FALSE(outcome->has_value());
 }
 
-// H2 reaches two members of stripe 0, and one of a stripe through which H1 could renew its lease.
+// H2 reaches two members of stripe 0, and one of a stripe through which H1 could confirm its reads.
 TEST_F(ScheduleTest, NoStripeTakesWritesBeforeEveryStripeHasPromised) {
   TrackedVolume& volume = cluster_.create_volume({.stripe_count = 4}, {64, 1, 64, context_.random});
   const auto start_holder = [&](SimulatedClient& client) -> LeaseSession& {

@@ -1,7 +1,6 @@
 // A hypervisor can stop the clocks of a holder and of a replica together.
 
 #include "simulation/tests/script_fixture.h"
-#include "support/known_issue.h"
 
 namespace keel::simulation {
 namespace {
@@ -9,15 +8,6 @@ namespace {
 class SharedClockTest : public ScriptFixture {
  protected:
   SharedClockTest() : ScriptFixture({.reservation_iops = 1000}) {}
-
-  void TearDown() override {
-    if (!IsSkipped()) ScriptFixture::TearDown();
-  }
-
-  LeaseSession& attach_beside_replica() {
-    context_.network.share_machine(h1_.get_host(), a_.get_host());
-    return attach(h1_);
-  }
 
   // H1 and A pause and are cut off, while H2 takes over and overwrites x. Then H1 reads x.
   void read_after_joint_pause(LeaseSession& first) {
@@ -41,16 +31,33 @@ class SharedClockTest : public ScriptFixture {
   }
 };
 
-TEST_F(SharedClockTest, HolderReadsNoOldDataFromAReplicaOnItsPausedMachine) {
-  read_after_joint_pause(attach_beside_replica());
-}
-
 TEST_F(SharedClockTest, HolderReadsNoOldDataWhenTwoMachinesPauseTogether) {
-  test::expect_known_issue([&] { read_after_joint_pause(attach(h1_)); });
+  read_after_joint_pause(attach(h1_));
 }
 
-TEST_F(SharedClockTest, ReplicaOnTheHoldersMachineServesWhileTheOtherStallsOrIsDown) {
-  LeaseSession& holder = attach_beside_replica();
+// B's replies to the first reads wait in H1's socket, while H2 takes over without A.
+TEST_F(SharedClockTest, CheckFromBeforeAPauseConfirmsNoLaterRead) {
+  LeaseSession& first = attach(h1_);
+  write(first, kX);
+  partition(h1_.get_host(), kControllerHost);
+  partition(h1_.get_host(), w_.get_host());
+  partition(h2_.get_host(), a_.get_host());
+  b_.set_paused(true);
+  for (int count = 0; count < 2; ++count) start_request(first, Operation::kRead, kY);
+  cluster_.run_for(100us);
+  h1_.pause_with_clock();
+  b_.set_paused(false);
+  write(attach(h2_), kX);
+  context_.network.block_link(h1_.get_host(), b_.get_host());
+  const PendingOutcome first_read = start_request(first, Operation::kRead, kX);
+  const PendingOutcome second_read = start_request(first, Operation::kRead, kX);
+  h1_.set_paused(false);
+  cluster_.run_for(1s);
+  EXPECT_FALSE(first_read->has_value() || second_read->has_value());
+}
+
+TEST_F(SharedClockTest, WitnessConfirmsReadsWhileAReplicaStallsOrIsDown) {
+  LeaseSession& holder = attach(h1_);
   const ContentId x1 = write(holder, kX);
   for (int count = 0; count < 100; ++count) {
     read(holder, kX);

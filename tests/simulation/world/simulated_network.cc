@@ -93,14 +93,6 @@ void SimulatedNetwork::resume_deliveries() {
   }
 }
 
-io::BootId NetworkInterface::get_boot_id() const {
-  const auto entry = network_.machine_hosts_.find(host_);
-  io::BootId id{};
-  std::to_string(to_integer(entry == network_.machine_hosts_.end() ? host_ : entry->second))
-      .copy(id.data(), id.size());
-  return id;
-}
-
 std::unique_ptr<io::Socket> NetworkInterface::connect(const Endpoint& endpoint) {
   auto connection = std::make_shared<SimulatedConnection>(network_, host_, endpoint);
   network_.connections_.push_back(connection);

@@ -56,9 +56,6 @@ class SimulatedNetwork {
   // Resets each connection of `host` at both ends with `probability`.
   void reset_connections(HostId host, double probability);
 
-  // The sockets that `host` opens from now on are on the machine of `machine_host`.
-  void share_machine(HostId host, HostId machine_host) { machine_hosts_[host] = machine_host; }
-
   void set_options(const NetworkOptions& options) { options_ = options; }
   std::uint64_t get_packet_count() const { return segment_count_; }
   std::uint64_t get_datagram_count() const { return datagram_count_; }
@@ -81,7 +78,6 @@ class SimulatedNetwork {
   std::uint64_t segment_count_ = 0;
   std::multiset<std::pair<HostId, HostId>> blocked_links_;
   std::set<HostId> unpowered_hosts_;
-  std::map<HostId, HostId> machine_hosts_;
   std::map<Endpoint, SimulatedListener*> listeners_;
   std::map<Endpoint, SimulatedDatagramSocket*> datagram_sockets_;
   std::uint64_t datagram_count_ = 0;
@@ -94,7 +90,6 @@ class NetworkInterface final : public io::Network, public io::Poller {
  public:
   NetworkInterface(SimulatedNetwork& network, HostId host) : network_(network), host_(host) {}
 
-  io::BootId get_boot_id() const override;
   std::unique_ptr<io::Socket> connect(const Endpoint& endpoint) override;
   // Ignores the address of `endpoint`. Port 0 selects the lowest free one, so ports are reused.
   std::unique_ptr<io::DatagramSocket> open_datagram_socket(const Endpoint& endpoint) override;

@@ -41,8 +41,8 @@ TEST_F(DatagramTest, LoneRequestAndItsReplyAreOneDatagramEach) {
   cluster_.network.set_options({.latency = {.outlier_probability = 0}});
   const std::uint64_t initial_count = cluster_.network.get_datagram_count();
   run_rounds();
-  // A round has two copies of a write, and one read.
-  EXPECT_NEAR(cluster_.network.get_datagram_count() - initial_count, 6 * kRoundCount, 60);
+  // A round has two copies of a write, one read and its epoch check.
+  EXPECT_NEAR(cluster_.network.get_datagram_count() - initial_count, 8 * kRoundCount, 60);
 }
 
 TEST_F(DatagramTest, LossReorderingAndReplayKeepTheWriteOrderAndCauseNoFailover) {

@@ -170,7 +170,7 @@ TEST(EngineTest, ReadsBehindWritesOfOneBlockTakeTheirDataWithoutARoundTrip) {
   EXPECT_EQ(cluster.get_node(1).shard->get_statistics().read_count, 0);
 }
 
-TEST(EngineTest, ATakeoverFencesTheFirstHolderAndWaitsForItsReadLease) {
+TEST(EngineTest, ATakeoverFencesTheFirstHolderAndWritesAtOnce) {
   TestCluster cluster;
   TestClient first{cluster, TestCluster::make_lease(1)};
   first.run(Operation::kWrite, 0, kBlockBytes, 1);
@@ -179,7 +179,7 @@ TEST(EngineTest, ATakeoverFencesTheFirstHolderAndWaitsForItsReadLease) {
   EXPECT_EQ(first.run(Operation::kWrite, 0, kBlockBytes, 2).code, StatusCode::kFenced);
   EXPECT_EQ(first.submit(Operation::kRead, 0, 1).code, StatusCode::kFenced);
   EXPECT_TRUE(is_filled(second.run(Operation::kRead, 0, kBlockBytes).bytes, 1));
-  EXPECT_GT(second.run(Operation::kWrite, 0, kBlockBytes, 3).completion_time - start_time, 2s);
+  EXPECT_LT(second.run(Operation::kWrite, 0, kBlockBytes, 3).completion_time - start_time, 10ms);
 }
 
 }  // namespace

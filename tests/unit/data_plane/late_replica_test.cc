@@ -57,6 +57,7 @@ class LateReplicaTest : public testing::Test {
 };
 
 TEST_F(LateReplicaTest, ReadsAvoidAPausedReplicaAfterOneHedge) {
+  run_requests(Operation::kRead, 1);  // The next read, not its epoch check, goes to node 0.
   set_paused(0, true);
   EXPECT_LT(run_requests(Operation::kRead, 50), 1ms);
   EXPECT_EQ(get_statistics().hedged_read_count, 1);
@@ -108,7 +109,7 @@ TEST_F(LateReplicaTest, SlowNetworkCausesFewExtraPackets) {
   const std::uint64_t packet_count = cluster_.network.get_packet_count();
   run_requests(Operation::kRead, kReadCount);
   EXPECT_LT(get_statistics().hedged_read_count, kReadCount / 50);
-  EXPECT_LT(cluster_.network.get_packet_count() - packet_count, 2 * kReadCount * 1.03);
+  EXPECT_LT(cluster_.network.get_packet_count() - packet_count, 2 * kReadCount * (2 + 0.03));
 }
 
 TEST_F(LateReplicaTest, DeviceThatIsTenTimesSlowerLosesItsReadsUntilItRecovers) {

@@ -1,4 +1,4 @@
-// What the read lease costs, and whom it waits for.
+// What the confirmation of reads costs, and whom it waits for.
 
 #include <gtest/gtest.h>
 
@@ -23,19 +23,33 @@ double measure_extra_packets(std::uint32_t stripe_count, double read_fraction) {
     const bool is_read = random.draw_chance(read_fraction);
     client.run(is_read ? Operation::kRead : Operation::kWrite,
                random.draw_below(stripe_count) * kChunkBytes, kBlockBytes);
-    expected_count += is_read ? 2 : 4;
+    expected_count += 4;  // A read has an epoch check, and a write two copies.
   }
   return static_cast<double>(cluster.network.get_packet_count() - expected_count) / kRequestCount;
 }
 
-TEST(ReadLeaseTest, AVolumeWithFewRequestsSendsFewRenewals) {
+TEST(ReadLeaseTest, ALoneReadSendsOneEpochCheck) {
   for (const std::uint32_t stripe_count : {4, 32}) {
     EXPECT_LT(measure_extra_packets(stripe_count, 0.7), 0.4) << stripe_count;
     EXPECT_LT(measure_extra_packets(stripe_count, 1), 0.6) << stripe_count;
   }
 }
 
-TEST(ReadLeaseTest, AReadAfterTheLeaseHasEndedDoesNotWaitForTheOtherReplica) {
+TEST(ReadLeaseTest, TheEpochCheckAddsNoLatency) {
+  TestCluster cluster;
+  TestClient client{cluster, TestCluster::make_lease(4, {.reservation_iops = 8000})};
+  client.run(Operation::kWrite, 0, kBlockBytes);
+  cluster.network.set_options({.latency = {1ms, 1ms, 0}, .split_probability = 0});
+  for (int index = 0; index < 100; ++index) {
+    cluster.loop.run_for(100ms);
+    const TimePoint start_time = cluster.loop.get_time();
+    const Duration latency =
+        client.run(Operation::kRead, 0, kBlockBytes).completion_time - start_time;
+    EXPECT_LT(latency, 3ms) << "two round trips take 4 ms";
+  }
+}
+
+TEST(ReadLeaseTest, AReadAfterAnIdlePeriodDoesNotWaitForTheOtherReplica) {
   Duration shortest_latency = Duration::max();
   // One of the two reads goes to the replica that is not paused.
   for (const std::uint32_t paused_node_index : {0, 1}) {
@@ -50,7 +64,7 @@ TEST(ReadLeaseTest, AReadAfterTheLeaseHasEndedDoesNotWaitForTheOtherReplica) {
   EXPECT_LT(shortest_latency, 2ms);
 }
 
-TEST(ReadLeaseTest, AReadCompletesWhenTwoRoundTripsExceedTheLease) {
+TEST(ReadLeaseTest, AReadCompletesOnAVerySlowNetwork) {
   TestCluster cluster;
   TestClient client{cluster, TestCluster::make_lease(1)};
   client.run(Operation::kWrite, 0, kBlockBytes);

@@ -13,8 +13,7 @@ namespace {
 // A volume that was just detached is often attached again, and a repair would delay its first
 // write. This also paces the attempts on a volume whose repair fails.
 constexpr Duration kDetachedDelay = 1s;
-// An idle repair lease is kept for longer than the read lease, so that its release saves the next
-// holder that wait, and so that it can serve the volume's next replacement.
+// An idle repair lease is kept for this long, so that it can serve the volume's next replacement.
 constexpr Duration kIdleLeaseTimeout = 3s;
 // A stopped lease that its engine has not released by then is ended without a report.
 constexpr Duration kReleaseTimeout = 15s;

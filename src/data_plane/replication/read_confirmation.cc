@@ -1,0 +1,163 @@
+#include "data_plane/replication/read_confirmation.h"
+
+#include <algorithm>
+
+namespace keel::replication {
+namespace {
+
+// How long an answered read waits for its confirmation, beyond a round trip, before all members are
+// asked. A bulk check and its reply may each wait for a batch, and for the read's slack.
+constexpr Duration kConformingCheckTimeout = 150us;
+constexpr Duration kBulkCheckTimeout = 600us;
+
+Duration get_check_timeout(const StripeOperation& operation) {
+  return operation.is_conforming() ? kConformingCheckTimeout
+                                   : kBulkCheckTimeout + 2 * operation.slack_us * 1us;
+}
+
+// A check may exceed the credit window, but not pile up at a silent member.
+bool can_check(const MemberLink& link) {
+  return link.is_usable() &&
+         (link.channel.has_credit() || link.checked_read_count <= link.confirmed_read_count);
+}
+
+}  // namespace
+
+// A snapshot never changes, so its reads count as confirmed.
+void ReadConfirmer::record_submission(StripeOperation& operation) {
+  const bool is_read_only = group_.get_grant().capability.is_read_only != 0;
+  operation.read_number_ = is_read_only ? 0 : ++volume_.submitted_count;
+}
+
+// Bulk reads share the next checks while earlier ones are in flight.
+void ReadConfirmer::record_send(const StripeOperation& operation, const MemberLink& replica) {
+  if (operation.is_conforming() || volume_.requested_count == volume_.confirmed_count)
+    request_confirmation(operation, replica);
+}
+
+void ReadConfirmer::record_hedge(const StripeOperation& operation) {
+  if (operation.read_number_ > volume_.confirmed_count)
+    check_once(group_.get_link(wire::kWitnessSlot), operation);
+}
+
+void ReadConfirmer::record_result(StripeOperation& operation, MemberLink& replica,
+                                  qos::Phase phase) {
+  record_answer(replica, operation.read_number_);
+  if (operation.read_number_ <= volume_.confirmed_count)
+    return operation.on_completion(StatusCode::kOk, phase);
+  operation.phase_ = phase;
+  operation.check_deadline_ =
+      group_.get_time() + replica.channel.get_round_trip() + get_check_timeout(operation);
+  answered_.push_back(operation);
+  barrier_count_ += operation.is_barrier ? 1 : 0;
+  link_once(volume_.waiting_stripes, *this);
+  request_confirmation(operation, replica);
+  group_.schedule_step(operation.check_deadline_);
+}
+
+// A lone read needs one check. Several reads get two, so that none waits for another's media.
+void ReadConfirmer::request_confirmation(const StripeOperation& operation,
+                                         const MemberLink& replica) {
+  if (operation.read_number_ <= volume_.requested_count) return;
+  const bool is_lone = volume_.submitted_count == volume_.requested_count + 1;
+  MemberLink* const first = choose_member(is_lone ? &replica : nullptr);
+  MemberLink* const second = is_lone ? nullptr : choose_member(first);
+  if (first == nullptr || (!is_lone && second == nullptr)) return;
+  volume_.requested_count = volume_.submitted_count;
+  send_check(*first, operation);
+  if (second != nullptr) send_check(*second, operation);
+}
+
+// Among equals, the pair is preferred: admission has booked its shards, and they have packets to
+// share. A lone check avoids a pair member that has a backlog.
+MemberLink* ReadConfirmer::choose_member(const MemberLink* excluded_link) const {
+  const Pair pair = group_.get_pair();
+  const auto get_rank = [&](const MemberLink& link) {
+    return std::pair{link.get_health(), excluded_link != nullptr &&
+                                            link.channel.get_shard_backlog() > 0 &&
+                                            link.slot != pair.excluded_slot};
+  };
+  MemberLink* best = nullptr;
+  for (const std::uint32_t slot : {pair.get_slots()[0], pair.get_slots()[1], pair.excluded_slot}) {
+    MemberLink& link = group_.get_link(slot);
+    if (&link == excluded_link || !can_check(link)) continue;
+    if (best == nullptr || get_rank(link) < get_rank(*best)) best = &link;
+  }
+  return best;
+}
+
+void ReadConfirmer::check_once(MemberLink& link, const StripeOperation& operation) {
+  if (std::max(link.checked_read_count, link.confirmed_read_count) < operation.read_number_ &&
+      can_check(link))
+    send_check(link, operation);
+}
+
+void ReadConfirmer::send_check(MemberLink& link, const StripeOperation& operation) {
+  link.checked_read_count = volume_.submitted_count;
+  // Without settled_through and delta_base, the member has nothing to write to its log.
+  link.channel.send({.type = wire::MessageType::kRead,
+                     .request_id = kEpochCheckBit | link.checked_read_count,
+                     .view_id = group_.get_view_id(),
+                     .priority = operation.priority,
+                     .slack_us = operation.is_conforming() ? std::uint16_t{0} : operation.slack_us},
+                    {get_object_bytes(wire::ReadRequest{})});
+}
+
+void ReadConfirmer::repeat_overdue_checks() {
+  for (const StripeOperation& operation : answered_) {
+    if (group_.get_time() < operation.check_deadline_) {
+      group_.schedule_step(operation.check_deadline_);
+      continue;
+    }
+    for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot)
+      check_once(group_.get_link(slot), operation);
+  }
+}
+
+// kStaleView names an earlier view of this holder, since MemberLink handles that of a later one.
+void ReadConfirmer::handle_reply(MemberLink& link, const wire::FrameHeader& header) {
+  if (header.result == wire::Result::kOk) {
+    record_answer(link, std::min(header.request_id & ~kEpochCheckBit, volume_.submitted_count));
+  } else {
+    link.checked_read_count = 0;
+    if (header.result != wire::Result::kStaleView) group_.penalize_link(link);
+  }
+  // The reply may allow a check that could not be sent.
+  if (!answered_.empty()) group_.schedule_step(answered_.front().check_deadline_);
+}
+
+void ReadConfirmer::record_answer(MemberLink& link, std::uint64_t read_count) {
+  link.confirmed_read_count = std::max(link.confirmed_read_count, read_count);
+  if (read_count <= volume_.confirmed_count) return;
+  const auto get_count = [&](std::uint32_t slot) {
+    const std::uint64_t count = group_.get_link(slot).confirmed_read_count;
+    // A later holder may have either the candidate or the replaced member in this slot.
+    const bool is_joint =
+        group_.is_swap_requested() && slot == group_.get_grant().capability.replaced_slot;
+    return is_joint ? std::min(count, group_.get_link(wire::kCandidateSlot).confirmed_read_count)
+                    : count;
+  };
+  const auto [lower, higher] = std::minmax({get_count(0), get_count(1)});
+  const std::uint64_t median = std::clamp(get_count(wire::kWitnessSlot), lower, higher);
+  if (median <= volume_.confirmed_count) return;
+  volume_.confirmed_count = median;
+  volume_.requested_count = std::max(volume_.requested_count, median);
+  for (auto next = volume_.waiting_stripes.begin(); next != volume_.waiting_stripes.end();)
+    (next++)->complete_confirmed_reads();
+}
+
+void ReadConfirmer::complete_confirmed_reads() {
+  for (auto next = answered_.begin(); next != answered_.end();) {
+    StripeOperation& operation = *next;
+    if (operation.read_number_ > volume_.confirmed_count) {
+      ++next;
+      continue;
+    }
+    next = answered_.erase(next);
+    if (operation.is_barrier && --barrier_count_ == 0) group_.schedule_step(group_.get_time());
+    operation.on_completion(StatusCode::kOk, operation.phase_);
+  }
+  if (answered_.empty()) unlink();
+}
+
+}  // namespace keel::replication

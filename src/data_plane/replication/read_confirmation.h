@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/base/intrusive_list.h"
+#include "data_plane/replication/stripe_group.h"
+#include "data_plane/replication/stripe_operation.h"
+
+// A later holder collects promises from two members of every stripe before it writes. So if two
+// members of any one stripe have answered a request that was sent after a read's submission, no
+// later holder had written by that submission, and the read is *confirmed*. No clock is involved.
+// See journal/bug-paused-machines-read-old-data.md.
+
+namespace keel::replication {
+
+class ReadConfirmer;
+
+// The stripes of a volume share this state. Reads are numbered from 1 in the order of submission,
+// so each count also stands for the reads up to that number.
+struct VolumeConfirmations {
+  std::uint64_t submitted_count = 0;
+  std::uint64_t requested_count = 0;  // The requests in flight confirm these, unless one fails.
+  std::uint64_t confirmed_count = 0;
+  IntrusiveList<ReadConfirmer, ReadConfirmer> waiting_stripes;  // Those with answered reads.
+};
+
+// Confirms the reads of one stripe, and completes them. A replica's reply counts as one of the two
+// answers. The others are to *epoch checks*: reads of no blocks, which travel beside the reads.
+class ReadConfirmer : public ListNode<ReadConfirmer> {
+ public:
+  ReadConfirmer(StripeGroup& group, VolumeConfirmations& volume) : group_(group), volume_(volume) {}
+
+  static bool is_epoch_check(const wire::FrameHeader& header) {
+    return header.type == wire::MessageType::kRead && (header.request_id & kEpochCheckBit) != 0;
+  }
+
+  void record_submission(StripeOperation& operation);
+  // Call it when `operation` has been sent to `replica`.
+  void record_send(const StripeOperation& operation, const MemberLink& replica);
+  // Call it when `operation` has also been sent to the other replica, because the first is late.
+  void record_hedge(const StripeOperation& operation);
+  // Call it when `replica` has delivered the result of `operation`, which completes once confirmed.
+  void record_result(StripeOperation& operation, MemberLink& replica, qos::Phase phase);
+  void handle_reply(MemberLink& link, const wire::FrameHeader& header);
+  // Asks every member about the reads whose confirmation is overdue.
+  void repeat_overdue_checks();
+
+  bool is_idle() const { return answered_.empty(); }
+  bool has_barrier() const { return barrier_count_ > 0; }
+  // Forgets the answered reads.
+  void clear() { answered_.clear(); }
+
+ private:
+  // The other bits of such a request_id are the submitted_count at the time of sending.
+  static constexpr std::uint64_t kEpochCheckBit = std::uint64_t{1} << 63;
+
+  void request_confirmation(const StripeOperation& operation, const MemberLink& replica);
+  MemberLink* choose_member(const MemberLink* excluded_link) const;
+  void check_once(MemberLink& link, const StripeOperation& operation);
+  void send_check(MemberLink& link, const StripeOperation& operation);
+  void record_answer(MemberLink& link, std::uint64_t read_count);
+  void complete_confirmed_reads();
+
+  StripeGroup& group_;
+  VolumeConfirmations& volume_;
+  OperationList answered_;           // These wait for their confirmation.
+  std::uint32_t barrier_count_ = 0;  // Of answered_.
+};
+
+}  // namespace keel::replication
