@@ -18,5 +18,4 @@ any takeover.
 The tests are `AttachmentsTest.SourceFencesASilentDestinationAfterSixSeconds` and
 `SourceContinuesWithinEightSecondsIfTheDestinationFailsAfterOneReport`.
 
-The expected failure `MigrationTest.SourceWritesWithinEightSecondsOfTheFailureOfTheDestination` shows what remains: the
-source reads within 8 s, but its first write completes after 8.5 s.
+The first write then completed only after 8.5 s, until [that wait was removed](bug-paused-machines-read-old-data.md).

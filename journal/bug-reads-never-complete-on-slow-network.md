@@ -38,12 +38,11 @@ the shard's clock was from before the delay, and so exact. At 800 ms it fails.
 On a host that also runs a node, reads go to the remote replica. While that is late or down, a read takes one more
 round trip. The wire protocol has version 3.
 
-## What remains
+## What remained
 
-Two *separate* virtual machines, the holder's and a replica's, that are paused with their clocks and cut off at once.
-Nothing on either can tell that from no pause, so only confirming every read would cover it.
+Two *separate* virtual machines that pause together.
+[Every read is now confirmed](bug-paused-machines-read-old-data.md), which replaces this fix.
 
 ## Tests
 
-`ReadLeaseTest.AReadCompletesWhenTwoRoundTripsExceedTheLease`, `SharedClockTest`, and the mutations of
-`read_lease.toml`. `SharedClockTest.HolderReadsNoOldDataWhenTwoMachinesPauseTogether` is the expected failure.
+`ReadLeaseTest.AReadCompletesOnAVerySlowNetwork` and `SharedClockTest`.

@@ -12,7 +12,7 @@ namespace keel::replication {
 // stale and cannot store its sync. Each goes to that replica and to the witness. The witness has
 // every block that was written after its delta_base, and the replica has all others.
 //
-// Two members thus answer each read after its submission, so it needs no read lease.
+// Two members thus answer each read after its submission, so it needs no epoch check.
 class CombinedReadPath {
  public:
   // It takes operations from the queue of `reads`, and returns those that it does not complete.
