@@ -26,6 +26,10 @@ write of 32 MiB under a cap of 1 MiB/s.
 waited, a write beyond the snapshot's size preceded them. The snapshot then lacked it but had later ones, and a grown
 clone read it instead of zeros. A resize now ends the markers' wait; the snapshot is still crash-consistent. The first
 attempt kept the old size until the markers were queued, but then a confirmed resize was invisible for up to 10 s.
-`SnapshotOrderTest.MarkersPrecedeTheGrowthOfTheVolume` shows it.
 
-The expected failure `SnapshotOrderTest.SnapshotWaitsForABacklogOfMoreThanTenSeconds` shows the longer backlog.
+## The limit of 10 s
+
+With a longer backlog, or a resize during the wait, the snapshot still silently lacked writes. The markers now wait without a limit, and the
+command fails when the controller gives the snapshot up after 30 s. A resize is visible at once, but writes beyond the earlier size get `busy`
+until the markers are queued. `SnapshotOrderTest` shows all three. At the start of a lease the markers must still go first, so a snapshot that
+a repair or a handover interrupts is only crash-consistent.

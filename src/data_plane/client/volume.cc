@@ -22,8 +22,7 @@ constexpr Duration kAdmissionTime = 2ms;
 constexpr Duration kDrainTimeout = 3s;
 // A suspended holder asks the members of one stripe this often whether it has been replaced.
 constexpr Duration kFencingQueryInterval = 5s;
-// A third of the time after which the controller gives a snapshot up.
-constexpr Duration kMarkerDelayMax = 10s;
+constexpr auto kMarkerRetryDelay = 10ms;
 
 }  // namespace
 
@@ -69,14 +68,14 @@ void LeasedVolume::start_lease(const wire::Lease& lease) {
   last_snapshot_id_ = {};
   update_grants(lease.stripes);
   // A previous holder may have begun this snapshot, so its markers must precede every write.
-  if (marker_deadline_) queue_markers();
+  if (snapshot_size_bytes_) queue_markers();
 }
 
 void LeasedVolume::stop_lease(bool is_standby) {
   for (Holder& holder : holders_) holder.stop();
   suspension_ = {holder_name_, is_standby};
   fencing_query_time_ = kNever;
-  marker_deadline_.reset();
+  snapshot_size_bytes_.reset();
   is_awaiting_takeover_ |= is_standby;
   if (is_standby) has_refused_request_ = false;
   if (is_awaiting_takeover_) handover_time_ = kNever;
@@ -112,6 +111,11 @@ Status LeasedVolume::submit(Request& request) {
     return {StatusCode::kBusy, kHandoverRetryDelay};
   }
   if (std::exchange(has_refused_request_, false)) on_stripe_change();
+  // A snapshot has the size at its request, so no write beyond that may precede its markers.
+  if (snapshot_size_bytes_ && request.offset_bytes + request.length_bytes > *snapshot_size_bytes_ &&
+      (request.operation == Operation::kWrite || request.operation == Operation::kTrim)) {
+    return {StatusCode::kBusy, kMarkerRetryDelay};
+  }
   return pipeline_.submit(request);
 }
 
@@ -165,29 +169,23 @@ void LeasedVolume::apply_settings(const wire::StripeGrant& grant) {
 // A client may have died with writes that still wait here. Without any other, the snapshot must
 // equal the volume, so it includes them.
 void LeasedVolume::start_snapshot(const wire::StripeGrant& grant) {
+  // The controller gives a snapshot up if the writes take too long.
+  if (grant.last_snapshot_id == last_snapshot_id_ && !grant.is_snapshot_pending)
+    snapshot_size_bytes_.reset();
   if (grant.last_snapshot_id <= last_snapshot_id_) return;
   last_snapshot_id_ = grant.last_snapshot_id;
-  marker_deadline_.reset();
+  snapshot_size_bytes_.reset();
   if (!grant.is_snapshot_pending || is_stopped()) return;
   pipeline_.mark_mutations(timer_);
   if (!pipeline_.has_marked_mutations()) return queue_markers();
-  marker_deadline_ = kNever;  // step_snapshot knows the time.
-  on_stripe_change();
-}
-
-void LeasedVolume::step_snapshot() {
-  if (!marker_deadline_) return;
-  const TimePoint now = context_.timers.get_time();
-  marker_deadline_ = std::min(*marker_deadline_, now + kMarkerDelayMax);
-  if (now >= *marker_deadline_ || !pipeline_.has_marked_mutations()) return queue_markers();
-  context_.timers.schedule(timer_, *marker_deadline_);
+  snapshot_size_bytes_ = pipeline_.get_size_bytes();
 }
 
 // The markers are queued at one instant. So if a write is in the snapshot, so are all that
 // completed before its submission, on any stripe. A stripe that loses its marker loses all later
 // writes too, so the next holder's marker, which precedes its writes, completes the same snapshot.
 void LeasedVolume::queue_markers() {
-  marker_deadline_.reset();
+  snapshot_size_bytes_.reset();
   for (Holder& holder : holders_) holder.start_snapshot(last_snapshot_id_);
 }
 
@@ -211,7 +209,7 @@ void LeasedVolume::advance_state() {
     suspension_->has_requests = state_ == VolumeState::kStandby && has_refused_request_;
     if (!suspension_->is_standby) step_fencing_query();
   } else {
-    step_snapshot();
+    if (snapshot_size_bytes_ && !pipeline_.has_marked_mutations()) queue_markers();
     step_lease();
   }
   if (state_ == VolumeState::kDetaching) continue_detach();
@@ -219,8 +217,6 @@ void LeasedVolume::advance_state() {
   const bool has_report_changed = update_report();
   const std::uint64_t size_bytes = std::ranges::min(granted_sizes_bytes_);
   const bool has_grown = size_bytes > pipeline_.get_size_bytes();
-  // A snapshot has the size at its request, so no write beyond that may precede its markers.
-  if (has_grown && marker_deadline_) queue_markers();
   pipeline_.set_size_bytes(size_bytes);
   if (std::exchange(notified_state_, state_) != state_ || has_report_changed || has_grown) {
     observer_.on_volume_change();

@@ -39,7 +39,6 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   void stop_lease(bool is_standby);
   void apply_settings(const wire::StripeGrant& grant);
   void start_snapshot(const wire::StripeGrant& grant);
-  void step_snapshot();
   void queue_markers();
   void set_exclusive();
   void advance_state();
@@ -76,8 +75,8 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   bool is_exclusive_ = false;                     // No previous holder can confirm a new read.
   Revision settings_revision_{};
   SnapshotId last_snapshot_id_{};
-  std::optional<TimePoint> marker_deadline_;  // Set while its markers wait for earlier writes.
-  std::vector<std::uint64_t> granted_sizes_bytes_;  // By stripe.
+  std::optional<std::uint64_t> snapshot_size_bytes_;  // Set while its markers wait for writes.
+  std::vector<std::uint64_t> granted_sizes_bytes_;    // By stripe.
   Duration detach_timeout_{};
   std::optional<TimePoint> detach_deadline_;
   TimePoint fencing_query_time_ = kNever;  // kNever until step_fencing_query sets it.

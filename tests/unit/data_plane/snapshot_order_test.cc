@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known_issue.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -26,6 +25,17 @@ class SnapshotOrderTest : public testing::Test {
         timeout);
   }
 
+  void grow_volume() {
+    for (wire::StripeGrant& grant : lease_.stripes) grant.volume_size_bytes = 2 * lease_.size_bytes;
+    client_.get_volume().update_grants(lease_.stripes);
+    cluster_.loop.run_for(10ms);
+    EXPECT_EQ(client_.get_volume().get_size_bytes(), 2 * lease_.size_bytes);
+  }
+
+  StatusCode submit_write_beyond_first_size() {
+    return client_.submit(Operation::kWrite, lease_.size_bytes, kBlockBytes).code;
+  }
+
   void submit_writes(std::uint64_t count) {
     for (std::uint64_t index = 0; index < count; ++index)
       ASSERT_TRUE(client_.submit(Operation::kWrite, index * kBlockBytes, kBlockBytes).is_ok());
@@ -44,19 +54,24 @@ TEST_F(SnapshotOrderTest, SnapshotWaitsOnlyForTheEarlierWrites) {
   EXPECT_GE(client_.get_volume().get_statistics().write_count, 99);
 }
 
-TEST_F(SnapshotOrderTest, MarkersPrecedeTheGrowthOfTheVolume) {
+TEST_F(SnapshotOrderTest, WriteBeyondTheSizeOfTheSnapshotFollowsItsMarkers) {
   submit_writes(100);
   request_snapshot();
-  for (wire::StripeGrant& grant : lease_.stripes) grant.volume_size_bytes = 2 * lease_.size_bytes;
-  client_.get_volume().update_grants(lease_.stripes);
-  ASSERT_TRUE(wait_for_snapshot(10ms));
-  EXPECT_EQ(client_.get_volume().get_size_bytes(), 2 * lease_.size_bytes);
+  grow_volume();
+  EXPECT_EQ(submit_write_beyond_first_size(), StatusCode::kBusy);
+  ASSERT_TRUE(wait_for_snapshot(1500ms));
+  EXPECT_GE(client_.get_volume().get_statistics().write_count, 99);
+  EXPECT_EQ(submit_write_beyond_first_size(), StatusCode::kOk);
 }
 
-TEST_F(SnapshotOrderTest, LongBacklogDoesNotFailTheSnapshot) {
+TEST_F(SnapshotOrderTest, SnapshotThatTheControllerGivesUpDelaysNoWrite) {
   submit_writes(4000);
   request_snapshot();
-  EXPECT_TRUE(wait_for_snapshot(11s));
+  grow_volume();
+  EXPECT_FALSE(wait_for_snapshot(30s));
+  for (wire::StripeGrant& grant : lease_.stripes) grant.is_snapshot_pending = false;
+  client_.get_volume().update_grants(lease_.stripes);
+  EXPECT_EQ(submit_write_beyond_first_size(), StatusCode::kOk);
 }
 
 // At the cap, 1,500 writes take 15 s.
@@ -64,8 +79,7 @@ TEST_F(SnapshotOrderTest, SnapshotWaitsForABacklogOfMoreThanTenSeconds) {
   submit_writes(1500);
   request_snapshot();
   ASSERT_TRUE(wait_for_snapshot(20s));
-  const std::uint64_t write_count = client_.get_volume().get_statistics().write_count;
-  test::expect_known_issue([&] { EXPECT_GE(write_count, 1499); });
+  EXPECT_GE(client_.get_volume().get_statistics().write_count, 1499);
 }
 
 }  // namespace
