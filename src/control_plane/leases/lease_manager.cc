@@ -94,6 +94,7 @@ class HeldVolume::Holder final : public client::VolumeObserver,
   }
 
   client::AttachedVolume& get_volume() const { return *volume_; }
+  const wire::Lease& get_lease() const { return tracker_.get_lease(); }
   const qos::Settings& get_qos() const { return qos_; }
   const ActivityHistory& get_activity_history() const { return activity_history_; }
 
@@ -232,6 +233,14 @@ void HeldVolume::limit_reservation(std::uint64_t reservation_iops_max) {
 wire::LeaseReport HeldVolume::get_report() const { return holder_->get_volume().get_report(); }
 
 std::uint64_t HeldVolume::get_size_bytes() const { return holder_->get_volume().get_size_bytes(); }
+
+// The grants describe the host that was in standby when they were issued.
+bool HeldVolume::is_standby_source() const {
+  if (get_state() != client::VolumeState::kStandby) return false;
+  const wire::Lease& lease = holder_->get_lease();
+  const std::optional<wire::StandbyInfo>& standby = lease.stripes.front().standby;
+  return standby && standby->is_source == (standby->holder == lease.holder);
+}
 
 const qos::Settings& HeldVolume::get_qos() const { return holder_->get_qos(); }
 

@@ -79,6 +79,8 @@ class HeldVolume {
   wire::LeaseReport get_report() const;
 
   std::uint64_t get_size_bytes() const;
+  // Whether the volume is in standby, and this host is the source of its live migration.
+  bool is_standby_source() const;
   bool is_read_only() const { return is_read_only_; }
   const std::vector<Snapshot>& get_base_snapshots() const { return base_snapshots_; }
   // Returns the settings of the latest grant.

@@ -65,6 +65,9 @@ class ExportedVolume final : private nbd::Volume {
   std::uint64_t get_size_bytes() const override { return info_.size_bytes; }
   bool is_size_current() const override { return is_size_current_; }
   bool is_size_recorded() const override { return info_.size_bytes <= recorded_size_bytes_; }
+  bool is_standby_source() const override {
+    return held_volume_ && held_volume_->is_standby_source();
+  }
   bool has_name(std::string_view name) const override;
   bool is_read_only() const override { return is_read_only_; }
   std::span<const Snapshot> get_base_snapshots() const override;

@@ -23,6 +23,14 @@ Message create_inflight_file(InflightDescription description) {
 
 }  // namespace
 
+std::size_t Device::run_slice(std::size_t slice_bytes) {
+  const std::size_t cost = dispatcher_.run_slice(slice_bytes);
+  if (!memory_.has_pages_to_mark()) return cost;
+  memory_.mark_next_pages();
+  context_.request_slice();
+  return cost + slice_bytes;
+}
+
 bool Device::try_quiesce(const Message& message) {
   const MessageType type = message.type;
   if (type != MessageType::kSetMemoryTable && type != MessageType::kGetQueueBase) return true;
@@ -31,7 +39,7 @@ bool Device::try_quiesce(const Message& message) {
     if (!std::exchange(queue.is_stopping, true)) queue.wake();
   }
   dispatcher_.pause();
-  if (!dispatcher_.is_idle()) return false;
+  if (!dispatcher_.is_idle() || memory_.has_pages_to_mark()) return false;
   for (Queue& queue : queues_) queue.publish_completions();
   return true;
 }
@@ -136,6 +144,8 @@ std::uint64_t Device::get_offered_features() const {
 void Device::set_features(std::uint64_t features) {
   features_ = features;
   memory_.set_logging((features & make_mask(VHOST_F_LOG_ALL)) != 0);
+  // The migration began before this connection, and QEMU discards the log of one that ends.
+  if (memory_.is_logging() && !has_started_queue_) memory_.start_marking_all_pages();
 }
 
 void Device::set_memory_table(const Message& message) {
@@ -191,6 +201,7 @@ Queue& Device::get_queue(std::uint32_t index) {
 void Device::start_queue(std::uint32_t index, reactor::FileDescriptor kick_event) {
   Queue& queue = get_queue(index);
   queue.set_kick_event(std::move(kick_event));
+  has_started_queue_ = true;
   if (!queue.ring) {
     InflightLog& log =
         index < count_shared_logs()

@@ -20,7 +20,7 @@ class Device {
   // request until it is, and asks for a slice when it has completed the others.
   bool try_quiesce(const Message& message);
 
-  std::size_t run_slice(std::size_t slice_bytes) { return dispatcher_.run_slice(slice_bytes); }
+  std::size_t run_slice(std::size_t slice_bytes);
   // Tells a running guest to read the configuration again, unless it has the volume's size, or
   // that is not current. Throws Error as handle_message does.
   void announce_size();
@@ -55,6 +55,7 @@ class Device {
 
   DeviceContext& context_;
   std::uint64_t features_ = 0;
+  bool has_started_queue_ = false;
   GuestMemory memory_;
   Mapping inflight_logs_;
   std::deque<Queue> queues_;

@@ -2,6 +2,28 @@
 
 namespace keel::vhost {
 
+void GuestMemory::set_regions(std::vector<Region> regions) {
+  regions_ = std::move(regions);
+  if (marking_position_) start_marking_all_pages();
+}
+
+void GuestMemory::set_dirty_log(Mapping dirty_log) {
+  dirty_log_ = std::move(dirty_log);
+  if (marking_position_) start_marking_all_pages();
+}
+
+void GuestMemory::mark_next_pages() {
+  constexpr std::uint64_t kStepBytes = 8 << 20;
+  auto& [region_index, offset_bytes] = marking_position_.value();
+  const RegionDescription& region = regions_[region_index].description;
+  mark_dirty(region.guest_address + offset_bytes,
+             std::min(kStepBytes, region.size_bytes - offset_bytes));
+  offset_bytes += kStepBytes;
+  if (offset_bytes < region.size_bytes) return;
+  offset_bytes = 0;
+  if (++region_index == regions_.size()) marking_position_.reset();
+}
+
 void GuestMemory::mark_dirty(std::uint64_t guest_address, std::uint64_t size_bytes) const {
   constexpr std::uint64_t kPageBytes = 4096;
   if (!is_logging_ || size_bytes == 0) return;

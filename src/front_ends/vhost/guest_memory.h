@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstring>
+#include <optional>
 #include <vector>
 
 #include "front_ends/vhost/shared_memory.h"
@@ -25,7 +26,7 @@ class GuestMemory {
   };
 
   // Invalidates the results of earlier translations.
-  void set_regions(std::vector<Region> regions) { regions_ = std::move(regions); }
+  void set_regions(std::vector<Region> regions);
 
   // Returns the bytes from `guest_address` to the end of its region, or none outside the regions.
   MutableBytes translate(std::uint64_t guest_address) const {
@@ -42,13 +43,25 @@ class GuestMemory {
            std::ranges::any_of(regions_, &Mapping::has_faulted, &Region::mapping);
   }
 
-  void set_dirty_log(Mapping dirty_log) { dirty_log_ = std::move(dirty_log); }
+  void set_dirty_log(Mapping dirty_log);
   void set_logging(bool is_logging) { is_logging_ = is_logging; }
   bool is_logging() const { return is_logging_; }
   // Call it after each write to the guest's memory.
   void mark_dirty(std::uint64_t guest_address, std::uint64_t size_bytes) const;
+  // Has mark_next_pages mark all pages, as soon as there is a log.
+  void start_marking_all_pages() { marking_position_.emplace(); }
+  bool has_pages_to_mark() const {
+    return marking_position_ && is_logging_ && !dirty_log_.get_bytes().empty() && !regions_.empty();
+  }
+  // Requires has_pages_to_mark(). It takes about as long as a control message.
+  void mark_next_pages();
 
  private:
+  struct MarkingPosition {
+    std::size_t region_index;
+    std::uint64_t offset_bytes;
+  };
+
   MutableBytes translate(std::uint64_t address, std::uint64_t RegionDescription::*start) const {
     for (const auto& [description, mapping] : regions_) {
       const std::uint64_t offset_bytes = address - description.*start;
@@ -60,6 +73,7 @@ class GuestMemory {
   std::vector<Region> regions_;
   Mapping dirty_log_;  // One bit for each page.
   bool is_logging_ = false;
+  std::optional<MarkingPosition> marking_position_;
 };
 
 }  // namespace keel::vhost

@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t kTurnCostBytes = 512;
 constexpr std::size_t kDescriptorCostBytes = 128;
 
+constexpr auto kMigratedRetryDelay = 10ms;
+
 // The volume keeps the ciphertext of a write until it completes. A read takes no buffer.
 std::size_t get_ciphertext_bytes(const Request& request) {
   return request.operation == Operation::kWrite ? request.length_bytes : 0;
@@ -64,6 +66,17 @@ bool RequestDispatcher::may_serve(const Queue& queue) const {
                                              : queue.is_enabled && !is_paused_;
 }
 
+// A QEMU that has sent its guest away still starts the rings when it reconnects. The destination
+// has repeated their requests, and may have overwritten them since.
+bool RequestDispatcher::may_be_migrated(const Queue& queue) {
+  if (has_guest_run_) return false;
+  const auto has_advanced = [](const Queue& other) { return other.ring->has_guest_advanced(); };
+  has_guest_run_ = has_advanced(queue);
+  if (has_guest_run_ || !context_.volume.is_standby_source()) return false;
+  has_guest_run_ = std::ranges::any_of(ready_queues_, has_advanced);
+  return !has_guest_run_;
+}
+
 // Starts at most one request, and returns its number of descriptors.
 std::size_t RequestDispatcher::serve_queue(Queue& queue) {
   if (!may_serve(queue)) return 0;
@@ -71,6 +84,16 @@ std::size_t RequestDispatcher::serve_queue(Queue& queue) {
   const std::optional<std::uint16_t> head = ring.peek_request();
   if (!head) {
     context_.poller.start_polling(queue);
+    return 0;
+  }
+  if (may_be_migrated(queue)) {
+    // A queue that is to stop leaves its requests in the ring. The end of a pause wakes the others.
+    if (is_paused_) {
+      context_.request_slice();
+    } else {
+      ready_queues_.push_back(queue);
+      nbd::schedule_retry(context_.timers, retry_timer_, {StatusCode::kBusy, kMigratedRetryDelay});
+    }
     return 0;
   }
   DescriptorChain chain = BlockRequest::read_chain(memory_, ring.get_descriptor_table(), *head);

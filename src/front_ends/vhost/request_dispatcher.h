@@ -70,6 +70,7 @@ class RequestDispatcher {
            !retry_timer_.is_linked() && !needs_memory_;
   }
   bool may_serve(const Queue& queue) const;
+  bool may_be_migrated(const Queue& queue);
   std::size_t serve_queue(Queue& queue);
   void complete_request(QueuedRequest& request, StatusCode code);
   void release_completions();
@@ -92,7 +93,8 @@ class RequestDispatcher {
   Timer part_timer_{[this] { submit_part(*split_write_); }};
   QueuedRequest* split_write_ = nullptr;
   nbd::MemoryBudget::Share ciphertext_memory_;
-  bool needs_memory_ = false;  // For the next request of the first ready queue.
+  bool needs_memory_ = false;   // For the next request of the first ready queue.
+  bool has_guest_run_ = false;  // It has added a request to a ring of this session.
   bool is_paused_ = false;
   bool is_closed_ = false;
   bool has_logged_error_ = false;

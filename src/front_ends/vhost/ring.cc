@@ -33,6 +33,7 @@ Ring::Ring(const GuestMemory& memory, std::uint32_t size, const vhost_vring_addr
               "the queue size is {}; expected a power of 2 up to {}", size, kQueueSizeMax);
   translate_addresses(addresses);
   used_index_ = std::atomic_ref{used_->idx}.load();
+  initial_guest_index_ = load_guest_index();
   taken_requests_.resize(size_);
   unmark_published_requests();
   recover_requests();

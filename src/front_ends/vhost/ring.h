@@ -43,6 +43,8 @@ class Ring {
   bool has_request() const {
     return has_recovered_request() || load_guest_index() != available_index_;
   }
+  // Whether the guest has added a request since the construction of this Ring.
+  bool has_guest_advanced() const { return load_guest_index() != initial_guest_index_; }
   // Whether a request remains that the previous Ring had taken. Those come first.
   bool has_recovered_request() const { return !recovered_heads_.empty(); }
   // Returns the head of the next request. Throws Error if the available ring is malformed.
@@ -87,8 +89,9 @@ class Ring {
   std::vector<std::uint16_t> recovered_heads_;  // The oldest is the last.
   std::uint16_t available_index_ = 0;           // Of the next request.
   std::uint16_t guest_index_ = 0;               // A validated result of load_guest_index().
-  std::uint16_t prefetched_index_ = 0;          // The end of the last prefetch_requests().
-  std::uint16_t used_index_ = 0;                // Of the next completion.
+  std::uint16_t initial_guest_index_ = 0;
+  std::uint16_t prefetched_index_ = 0;  // The end of the last prefetch_requests().
+  std::uint16_t used_index_ = 0;        // Of the next completion.
 };
 
 }  // namespace keel::vhost

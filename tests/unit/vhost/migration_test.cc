@@ -1,0 +1,67 @@
+// A front end that reconnects during or after a live migration.
+
+#include "unit/vhost/export_fixture.h"
+
+namespace keel::vhost {
+namespace {
+
+class ReconnectedSourceTest : public ExportFixture {
+ protected:
+  // Leaves one write in the inflight file and one only in the ring, which both must wait.
+  void reconnect_after_handover() {
+    volume.is_paused = true;
+    submit(Operation::kWrite, 0, 512);
+    run_until_idle();
+    crash_export();
+    submit(Operation::kWrite, 512, 512);
+    volume.is_paused = false;
+    volume.has_handed_over = true;
+    volume.submission_count = 0;
+    start_export();
+    connect(*guest);
+    run_until_idle();
+    EXPECT_EQ(volume.submission_count, 0);
+  }
+};
+
+TEST_F(ReconnectedSourceTest, RequestsOfAStoppedGuestWaitAndLetItsQueueStop) {
+  reconnect_after_handover();
+  call(make_message(MessageType::kGetQueueBase, vhost_vring_state{0, 0}));
+  EXPECT_EQ(volume.submission_count, 0);
+}
+
+TEST_F(ReconnectedSourceTest, RequestOnAnotherQueueShowsThatTheGuestRuns) {
+  reconnect_after_handover();
+  submit(Operation::kRead, 4096, 512, /*queue_index=*/1);
+  for (const GuestRequest& request : requests) EXPECT_EQ(wait_for(request), StatusCode::kOk);
+}
+
+TEST_F(ReconnectedSourceTest, RequestsContinueWhenTheLeaseReturns) {
+  reconnect_after_handover();
+  volume.has_handed_over = false;
+  for (const GuestRequest& request : requests) EXPECT_EQ(wait_for(request), StatusCode::kOk);
+}
+
+TEST_F(ReconnectedSourceTest, ConnectionThatStartsWithLoggingMarksAllMemory) {
+  constexpr std::size_t kMemoryBytes = 20 << 20;
+  constexpr std::size_t kLogBytes = kMemoryBytes / 4096 / 8;
+  DeviceContext context{
+      poller, server.get_timers(), server.get_ciphertext_budget(), nullptr, volume, "serial",
+      [] {}};
+  Device device{context};
+  const reactor::FileDescriptor log_file = create_memory_file("log", kLogBytes);
+  const Mapping log(log_file, {kLogBytes});
+  device.handle_message(make_message(MessageType::kSetFeatures, make_mask(VHOST_F_LOG_ALL)));
+  device.handle_message(make_message(MessageType::kSetMemoryTable,
+                                     MemoryTableHeader{.region_count = 1},
+                                     RegionDescription{.size_bytes = kMemoryBytes})
+                            .with_descriptor(create_memory_file("memory", kMemoryBytes)));
+  device.handle_message(
+      make_message(MessageType::kSetLogBase, FileRange{kLogBytes}).with_descriptor(log_file));
+  const Message stop = make_message(MessageType::kGetQueueBase, vhost_vring_state{0, 0});
+  while (!device.try_quiesce(stop)) device.run_slice(1);
+  EXPECT_EQ(std::ranges::count(log.get_bytes(), std::byte{0xff}), kLogBytes);
+}
+
+}  // namespace
+}  // namespace keel::vhost
