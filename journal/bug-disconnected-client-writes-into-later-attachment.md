@@ -32,9 +32,19 @@ are not checked.
 Attaching a fenced export again, so that its guest continues, now needs the flag. The fault tests pass it, because their
 recorder outlives attachments.
 
-The agent does not know a client outside its PID namespace, or one that was between connections at the detach. After a
-rollback only the lease shows that the socket is the same, so a forced attach fences the holder before it is refused.
+After a rollback only the lease shows that the socket is the same, so a forced attach fences the holder before it is refused.
+
+## Clients that the agent did not see
+
+| Client | Now |
+|---|---|
+| Outside the agent's PID namespace | It has the process ID 0, and counts as running until a reboot or `--allow-reconnect` |
+| Of another user, which the service's `ProtectProc=invisible` hides | Found by reading: the packaged agent thus missed every such QEMU. It now tests the ID with signal 0, so a reused ID can cause a needless refusal. No test runs under that setting |
+| Not yet reconnected after the agent's restart | The agent saves its connected processes four times a second, less often if the scan takes over 2.5 ms, and at its stop. The next agent counts them until they reconnect or end |
+
+A client that connected between the last scan and a crash stays unknown. Saving before each handshake would close that, but makes every connection
+wait for a disk, and fail on a full one.
 
 ## Tests
 
-`test_former_clients.py`.
+`test_former_clients.py` and `ClientProcessTest`.

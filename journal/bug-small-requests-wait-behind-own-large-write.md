@@ -15,3 +15,6 @@ large completions that the completion gate holds.
 
 **Test.** `ClientCoreTest.SmallWriteOvertakesOnlyTheLargeWritesThatItDoesNotOverlap`. Before, the small write completed with the large one.
 The budget itself is not confirmed on real processes: no idle CPUs were available, and the script's control missed it too (6 ms).
+
+**What remains.** Through NBD, the script has a p99 of 1.14 ms. A request's header follows the whole payload of an earlier write in the same stream, so no server can
+see it sooner; only a second connection or smaller writes avoid that. `LargeWriteTest` is the expected failure.

@@ -116,3 +116,20 @@ def test_disconnected_client_may_run_the_attach_itself(cluster):
     cluster.detach_volume("data")
     disk.connect(cluster.attach_volume("data"))
     disk.verify_volume()
+
+
+def test_attach_is_refused_for_a_client_that_has_yet_to_reconnect(
+        cluster, start_client, run_on_second_host):
+    cluster.create_volume("data", "1MiB")
+    client = start_client()
+    wait_until(lambda: any(f'"process_id":{client.pid},' in path.read_text()
+                           for path in cluster.directory.glob("agent/**/connected-clients")),
+               "the agent has recorded the client")
+    cluster.run_dev("kill", "agent")
+    run_on_second_host("volume", "attach", "data", "--force")
+    cluster.run_dev("start", "agent")
+    cluster.reconfigure_process("agent")
+    check_attach_is_refused(cluster, client, "--force")
+    client.kill()
+    client.wait()
+    cluster.attach_volume("data", "--force")

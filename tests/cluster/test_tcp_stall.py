@@ -36,11 +36,17 @@ def send_requests(disk, duration_seconds):
         disk.handle.poll(10)
 
 
-def get_acknowledged_bytes(disk):
-    """Returns tcpi_bytes_acked of struct tcp_info."""
+def count_consumed_bytes(disk):
+    """Returns what the agent has taken from the connection's receive buffer, or less."""
     with socket.fromfd(disk.handle.aio_get_fd(), socket.AF_INET, socket.SOCK_STREAM) as connection:
         info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 128)
-    return struct.unpack_from("Q", info, 120)[0]
+        ports = [f"{port:04X}" for _, port in (connection.getpeername(), connection.getsockname())]
+    acknowledged_bytes, = struct.unpack_from("Q", info, 120)  # tcpi_bytes_acked
+    unread_bytes = 0
+    for fields in map(str.split, Path("/proc/net/tcp").read_text().splitlines()[1:]):
+        if [address[-4:] for address in fields[1:3]] == ports:
+            unread_bytes = int(fields[4].partition(":")[2], 16)
+    return acknowledged_bytes - unread_bytes
 
 
 def test_connections_outlast_the_handshake_timeout(cluster):
@@ -62,7 +68,7 @@ def test_agent_does_not_read_ahead_for_a_new_connection(cluster):
     reader = CheckedDisk(export.uri)
     reader.handle.aio_pread(bytearray(BLOCK_BYTES), WRITE_COUNT * MIB)
     send_requests(writer, 3)
-    sent_bytes = get_acknowledged_bytes(writer)
+    # A listing of /proc/net/tcp can miss a socket while others close.
+    consumed_bytes = min(count_consumed_bytes(writer) for _ in range(5))
     cluster.run_dev("resume", "controller-0")
-    receive_buffer_bytes = int(Path("/proc/sys/net/ipv4/tcp_rmem").read_text().split()[2])
-    assert sent_bytes < receive_buffer_bytes + 4 * MIB
+    assert consumed_bytes < 4 * MIB

@@ -20,6 +20,9 @@ constexpr int kResumeDelayMillisecondsMax = 1000;
 // Concurrent resumptions share the commits of etcd and of the file system.
 constexpr std::size_t kResumeThreadCount = 8;
 
+// The scan for clients takes longer with more descriptors, and gets about 1% of a CPU.
+constexpr int kClientScanPeriodFactor = 100;
+constexpr Duration kClientScanPeriodMax = 10s;
 constexpr Duration kRecordCheckInterval = 250ms;
 constexpr Duration kRecordRetryDelay = 10s;
 constexpr Duration kStandbyRefreshInterval = 700ms;
@@ -135,6 +138,7 @@ AttachmentManager::AttachmentManager(const AgentConfig& config)
     : nbd_listen_(config.nbd_listen),
       state_store_(config.state_directory),
       disconnected_clients_(config.state_directory),
+      connected_clients_(config.state_directory),
       cores_(start_cores(config)),
       admission_(cores_.size(), config.core_capacity_iops),
       descriptor_store_(config.socket_directory),
@@ -298,6 +302,7 @@ void AttachmentManager::stop() {
   background_thread_.request_stop();
   record_thread_.request_stop();
   control_client_.cancel_calls();
+  save_connected_clients(/*is_final=*/true);
   for (const auto& attachment : get_attachments()) {
     const VolumeLock lock(*this, attachment->get_volume_id());
     attachment->close();
@@ -418,24 +423,47 @@ void AttachmentManager::check_former_clients(const VolumeName& volume_name, Volu
   }
   for (const ClientProcess& process : processes) {
     if (process.has_descendant(options.caller_process_id)) continue;
+    const std::string client = process.process_id == 0
+                                   ? "a process outside the agent's PID namespace"
+                                   : fmt::format("process {}", process.process_id);
     throw Error(
         StatusCode::kConflict,
-        fmt::format("process {} used an earlier attachment of volume {}, and could reconnect "
-                    "and overwrite later data; end it, or use --allow-reconnect",
-                    process.process_id, to_string(volume_name)));
+        fmt::format("{} used an earlier attachment of volume {}, and could reconnect "
+                    "and overwrite later data; end it, {} use --allow-reconnect",
+                    client, to_string(volume_name), process.process_id == 0 ? "and then" : "or"));
   }
 }
 
 std::vector<ClientProcess> AttachmentManager::list_clients(const Attachment& attachment) const {
-  if (attachment.get_info().value_or(AttachmentInfo{}).connection_count == 0) return {};
-  return list_client_processes(get_socket_path(descriptor_store_.get_socket_directory(),
-                                               attachment.get_lineage_id(),
-                                               attachment.get_record().protocol));
+  std::vector<ClientProcess> processes =
+      connected_clients_.list_awaited_clients(attachment.get_record());
+  if (attachment.get_info().value_or(AttachmentInfo{}).connection_count > 0)
+    std::ranges::move(list_client_processes()[get_export_path(attachment)],
+                      std::back_inserter(processes));
+  return processes;
+}
+
+std::filesystem::path AttachmentManager::get_export_path(const Attachment& attachment) const {
+  return get_socket_path(descriptor_store_.get_socket_directory(), attachment.get_lineage_id(),
+                         attachment.get_record().protocol);
+}
+
+void AttachmentManager::save_connected_clients(bool is_final) {
+  auto processes = list_client_processes();
+  std::vector<DisconnectedClient> clients;
+  for (const std::shared_ptr<Attachment>& attachment : get_attachments()) {
+    const AttachmentRecord& record = attachment->get_record();
+    if (record.is_read_only) continue;
+    for (const ClientProcess& process : processes[get_export_path(*attachment)])
+      clients.push_back({record.volume_id, record.lineage_id, record.protocol, process});
+  }
+  connected_clients_.save_clients(std::move(clients), is_final);
 }
 
 void AttachmentManager::record_disconnected_clients(const Attachment& attachment) {
   if (!attachment.get_record().is_read_only)
     disconnected_clients_.add_clients(attachment.get_record(), list_clients(attachment));
+  connected_clients_.remove_awaited_clients(attachment.get_record());
 }
 
 // A fenced export from before a rollback would have the same socket.
@@ -585,7 +613,14 @@ void AttachmentManager::resume_attachment(Attachment& attachment) {
 void AttachmentManager::save_records(const std::stop_token& stop_token) {
   TimePoint retry_time = kImmediately;
   TimePoint refresh_time = kImmediately;
+  TimePoint scan_time = kImmediately;
   while (!stop_token.stop_requested()) {
+    if (const TimePoint start_time = BootClock::now(); start_time >= scan_time) {
+      save_connected_clients(/*is_final=*/false);
+      scan_time =
+          start_time + std::min<Duration>(kClientScanPeriodFactor * (BootClock::now() - start_time),
+                                          kClientScanPeriodMax);
+    }
     if (BootClock::now() >= refresh_time) {
       refresh_standby_sizes();
       refresh_time = BootClock::now() + kStandbyRefreshInterval;

@@ -13,8 +13,8 @@
 
 #include "front_ends/agent/agent_daemon.h"
 #include "front_ends/agent/attachment.h"
+#include "front_ends/agent/connected_clients.h"
 #include "front_ends/agent/core_admission.h"
-#include "front_ends/agent/disconnected_clients.h"
 #include "front_ends/agent/lease_client.h"
 #include "front_ends/agent/tls/session.h"
 
@@ -65,7 +65,10 @@ class AttachmentManager {
   // also be the lineage's.
   void check_former_clients(const VolumeName& volume_name, VolumeId volume_id,
                             const AttachOptions& options) const;
+  // Includes those that have yet to reconnect after a restart of the agent.
   std::vector<ClientProcess> list_clients(const Attachment& attachment) const;
+  std::filesystem::path get_export_path(const Attachment& attachment) const;
+  void save_connected_clients(bool is_final);
   void record_disconnected_clients(const Attachment& attachment);
   void close_predecessors(const wire::Lease& lease);
   bool has_current_lease(const Attachment& attachment) const;
@@ -94,6 +97,7 @@ class AttachmentManager {
   std::optional<Endpoint> nbd_listen_;
   StateStore state_store_;
   DisconnectedClients disconnected_clients_;
+  ConnectedClients connected_clients_;
   std::vector<std::unique_ptr<Core>> cores_;
   CoreAdmission admission_;
   DescriptorStore descriptor_store_;  // Used under mutex_.

@@ -8,6 +8,8 @@
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <cerrno>
+#include <csignal>
 #include <cstring>
 #include <optional>
 
@@ -22,9 +24,18 @@ struct ProcessStatus {
   std::string start_time;
 };
 
+std::string read_boot_id() { return config::read_secret_file("/proc/sys/kernel/random/boot_id"); }
+
+// The service's ProtectProc=invisible hides the processes of other users.
+bool is_hidden(pid_t process_id) {
+  return process_id == 0 || (access(fmt::format("/proc/{}/stat", process_id).c_str(), R_OK) != 0 &&
+                             (kill(process_id, 0) == 0 || errno == EPERM));
+}
+
 // Returns nothing if the process has exited. See proc_pid_stat(5).
 std::optional<ProcessStatus> read_process_status(pid_t process_id) try {
   constexpr std::size_t kStartTimeIndex = 19;
+  if (is_hidden(process_id)) return ProcessStatus{.start_time = read_boot_id()};
   const std::string text = config::read_text_file(fmt::format("/proc/{}/stat", process_id));
   const std::vector<std::string> fields =
       absl::StrSplit(text.substr(text.rfind(')') + 1), ' ', absl::SkipEmpty{});
@@ -33,15 +44,14 @@ std::optional<ProcessStatus> read_process_status(pid_t process_id) try {
       !absl::SimpleAtoi(fields[1], &status.parent_id)) {
     return std::nullopt;
   }
-  status.start_time = fmt::format("{}:{}", fields[kStartTimeIndex],
-                                  config::read_secret_file("/proc/sys/kernel/random/boot_id"));
+  status.start_time = fmt::format("{}:{}", fields[kStartTimeIndex], read_boot_id());
   return status;
 } catch (const Error&) {
   return std::nullopt;
 }
 
-// Returns the peer if `descriptor` is an open connection that was accepted at `socket_path`.
-std::optional<pid_t> find_peer(int descriptor, const std::filesystem::path& socket_path) {
+// Returns the socket's path and the peer if `descriptor` is an open connection that was accepted.
+std::optional<std::pair<std::string, pid_t>> find_peer(int descriptor) {
   sockaddr_un address{};
   socklen_t address_bytes = sizeof(address);
   ucred peer{};
@@ -50,15 +60,14 @@ std::optional<pid_t> find_peer(int descriptor, const std::filesystem::path& sock
   socklen_t flag_bytes = sizeof(is_listener);
   pollfd hangup{.fd = descriptor};
   if (getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &address_bytes) != 0 ||
-      address.sun_family != AF_UNIX ||
-      socket_path.native().compare(0, std::string::npos, address.sun_path,
-                                   strnlen(address.sun_path, sizeof(address.sun_path))) != 0 ||
+      address.sun_family != AF_UNIX || address.sun_path[0] == '\0' ||
       getsockopt(descriptor, SOL_SOCKET, SO_ACCEPTCONN, &is_listener, &flag_bytes) != 0 ||
       is_listener != 0 || poll(&hangup, 1, 0) != 0 ||
       getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &peer, &peer_bytes) != 0) {
     return std::nullopt;
   }
-  return peer.pid;
+  return std::pair{
+      std::string{address.sun_path, strnlen(address.sun_path, sizeof(address.sun_path))}, peer.pid};
 }
 
 }  // namespace
@@ -71,19 +80,19 @@ bool ClientProcess::is_running() const {
 bool ClientProcess::has_descendant(pid_t descendant_id) const {
   while (descendant_id > 0 && descendant_id != process_id)
     descendant_id = read_process_status(descendant_id).value_or(ProcessStatus{}).parent_id;
-  return descendant_id == process_id;
+  return process_id != 0 && descendant_id == process_id;
 }
 
 // It only inspects descriptors, so it does no harm if another thread closes or reuses one.
-std::vector<ClientProcess> list_client_processes(const std::filesystem::path& socket_path) {
-  std::vector<ClientProcess> processes;
+std::map<std::filesystem::path, std::vector<ClientProcess>> list_client_processes() {
+  std::map<std::filesystem::path, std::vector<ClientProcess>> processes;
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", ignored)) {
-    const std::optional<pid_t> peer = find_peer(std::stoi(entry.path().filename()), socket_path);
-    if (!peer || *peer == getpid())
+    const auto peer = find_peer(std::stoi(entry.path().filename()));
+    if (!peer || peer->second == getpid())
       continue;  // A relay for TCP, whose key ends with the attachment.
-    if (const auto status = read_process_status(*peer))
-      processes.push_back({*peer, status->start_time});
+    if (const auto status = read_process_status(peer->second))
+      processes[peer->first].push_back({peer->second, status->start_time});
   }
   return processes;
 }

@@ -3,23 +3,26 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
 namespace keel::agent {
 
-// A process of this host. No later process is equal to it, also after a reboot.
+// A process of this host. No later process is equal to it, also after a reboot, unless /proc hides
+// it from the agent. Its start_time then only identifies the boot.
 struct ClientProcess {
-  pid_t process_id = 0;
+  pid_t process_id = 0;    // Zero outside this PID namespace. It then runs until a reboot.
   std::string start_time;  // With the identifier of the boot.
+
+  bool operator==(const ClientProcess&) const = default;
 
   bool is_running() const;
   // Returns whether it is the process `descendant_id`, or one of its ancestors.
   bool has_descendant(pid_t descendant_id) const;
 };
 
-// Returns the other processes that are connected to this one at `socket_path`. It omits those
-// outside this PID namespace.
-std::vector<ClientProcess> list_client_processes(const std::filesystem::path& socket_path);
+// Returns the other processes that are connected to this one, by the path of the Unix socket.
+std::map<std::filesystem::path, std::vector<ClientProcess>> list_client_processes();
 
 }  // namespace keel::agent

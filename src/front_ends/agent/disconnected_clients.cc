@@ -11,15 +11,24 @@ namespace keel::agent {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClientProcess, process_id, start_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DisconnectedClient, volume_id, lineage_id, protocol, process)
 
-DisconnectedClients::DisconnectedClients(const std::filesystem::path& state_directory)
-    : path_(state_directory / "disconnected-clients") {
-  try {
-    if (exists(path_)) nlohmann::json::parse(config::read_text_file(path_)).get_to(clients_);
-  } catch (const std::exception& error) {
-    logging::log_error("the list of disconnected clients is damaged",
-                       {{"path", path_.native()}, {"error", error.what()}});
-  }
+std::vector<DisconnectedClient> load_client_list(const std::filesystem::path& path) try {
+  if (!exists(path)) return {};
+  return nlohmann::json::parse(config::read_text_file(path)).get<std::vector<DisconnectedClient>>();
+} catch (const std::exception& error) {
+  logging::log_error("the list of disconnected clients is damaged",
+                     {{"path", path.native()}, {"error", error.what()}});
+  return {};
 }
+
+void save_client_list(const std::filesystem::path& path,
+                      const std::vector<DisconnectedClient>& clients) try {
+  config::write_private_file(path, nlohmann::json(clients).dump());
+} catch (const Error& error) {
+  logging::log_warning("cannot save the list of disconnected clients", {{"error", error.what()}});
+}
+
+DisconnectedClients::DisconnectedClients(const std::filesystem::path& state_directory)
+    : path_(state_directory / "disconnected-clients"), clients_(load_client_list(path_)) {}
 
 void DisconnectedClients::add_clients(const AttachmentRecord& record,
                                       const std::vector<ClientProcess>& processes) {
@@ -51,11 +60,9 @@ void DisconnectedClients::remove_clients(VolumeId lineage_id, Protocol protocol)
   if (std::erase_if(clients_, has_socket) > 0) save_clients();
 }
 
-void DisconnectedClients::save_clients() try {
+void DisconnectedClients::save_clients() {
   std::erase_if(clients_, [](const auto& client) { return !client.process.is_running(); });
-  config::write_private_file(path_, nlohmann::json(clients_).dump());
-} catch (const Error& error) {
-  logging::log_warning("cannot save the list of disconnected clients", {{"error", error.what()}});
+  save_client_list(path_, clients_);
 }
 
 }  // namespace keel::agent
