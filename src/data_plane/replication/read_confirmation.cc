@@ -60,7 +60,8 @@ void ReadConfirmer::request_confirmation(const StripeOperation& operation,
                                          const MemberLink& replica) {
   if (operation.read_number_ <= volume_.requested_count) return;
   const bool is_lone = volume_.submitted_count == volume_.requested_count + 1;
-  MemberLink* const first = choose_member(is_lone ? &replica : nullptr);
+  MemberLink* const first =
+      is_lone ? choose_member(&replica, !operation.is_conforming()) : choose_member(nullptr);
   MemberLink* const second = is_lone ? nullptr : choose_member(first);
   if (first == nullptr || (!is_lone && second == nullptr)) return;
   volume_.requested_count = volume_.submitted_count;
@@ -69,12 +70,12 @@ void ReadConfirmer::request_confirmation(const StripeOperation& operation,
 }
 
 // Among equals, the pair is preferred: admission has booked its shards, and they have packets to
-// share. A lone check avoids a pair member that has a backlog.
-MemberLink* ReadConfirmer::choose_member(const MemberLink* excluded_link) const {
+// share. A lone bulk read's check avoids a pair member that has a backlog.
+MemberLink* ReadConfirmer::choose_member(const MemberLink* excluded_link,
+                                         bool avoids_backlog) const {
   const Pair pair = group_.get_pair();
   const auto get_rank = [&](const MemberLink& link) {
-    return std::pair{link.get_health(), excluded_link != nullptr &&
-                                            link.channel.get_shard_backlog() > 0 &&
+    return std::pair{link.get_health(), avoids_backlog && link.channel.get_shard_backlog() > 0 &&
                                             link.slot != pair.excluded_slot};
   };
   MemberLink* best = nullptr;

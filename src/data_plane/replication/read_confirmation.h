@@ -55,7 +55,7 @@ class ReadConfirmer : public ListNode<ReadConfirmer> {
   static constexpr std::uint64_t kEpochCheckBit = std::uint64_t{1} << 63;
 
   void request_confirmation(const StripeOperation& operation, const MemberLink& replica);
-  MemberLink* choose_member(const MemberLink* excluded_link) const;
+  MemberLink* choose_member(const MemberLink* excluded_link, bool avoids_backlog = false) const;
   void check_once(MemberLink& link, const StripeOperation& operation);
   void send_check(MemberLink& link, const StripeOperation& operation);
   void record_answer(MemberLink& link, std::uint64_t read_count);
