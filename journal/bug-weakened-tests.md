@@ -50,7 +50,7 @@ A full store may omit a large trim of blocks that are already zero. That fix had
 | Before | Now |
 |---|---|
 | The store's model test turned the omission off | It also runs with it. Only a replica's blocks under a large trim may have a lower sequence, and they must be zero. Omitting small trims, a witness's trims or trims of data each fails this run, and passes the other |
-| With small stores, the simulator compared no sequence of a zero block | It excuses one only under a submitted large trim of the right lease epoch or order |
+| With small stores, the simulator compared no sequence of a zero block | It excuses one only under a submitted large trim. Seeds rarely reach an omission, so this was tried with stores that always omit. A first version also compared the trim's lease epoch with the sequence's, and wrongly failed 2 of 3,000 seeds there: a trim can get a sequence of a later epoch than that of its submission |
 
 ## Benchmarks
 

@@ -11,14 +11,13 @@ constexpr std::uint32_t kBlockRegisterCount = RegisterLayout::kBlockRegisterCoun
 constexpr ContentId kGarbage{UINT64_MAX};  // No write has it.
 
 // A full store does not record a large trim of blocks that are already zero. Returns whether
-// `version` may lack such a trim that covers `register_index` and whose order satisfies `is_match`.
+// `version` may lack such a trim that covers `register_index` and does not precede `order_min`.
 static bool may_omit_trim(const TrackedVolume& volume, std::uint32_t register_index,
-                          const BlockCopy& version,
-                          const std::function<bool(RequestOrder)>& is_match) {
+                          const BlockCopy& version, RequestOrder order_min = {}) {
   const RegisterRange block = RegisterLayout::get_block_registers(register_index);
   return volume.may_run_out_of_space && version.state == BlockState::kZero && !version.is_in_tail &&
          std::ranges::any_of(volume.large_trims, [&](const HistoryChecker::Operation& trim) {
-           return trim.range.contains(block) && is_match(trim.order);
+           return trim.range.contains(block) && trim.order >= order_min;
          });
 }
 
@@ -123,14 +122,9 @@ DiskChecker::Comparison DiskChecker::compare_stripe(const TrackedVolume& volume,
              extent.first_block <= address.stripe_block &&
              address.stripe_block < extent.get_end_block();
     };
-    const auto may_have_higher_sequence = [&](RequestOrder order) {
-      return order == RequestOrder{} ||
-             order.lease_epoch == get_epoch(std::max(copies[0].sequence, copies[1].sequence));
-    };
     const bool has_valid_sequences =
         copies[0].sequence == copies[1].sequence ||
-        may_omit_trim(volume, index, *std::ranges::min_element(copies, {}, &BlockCopy::sequence),
-                      may_have_higher_sequence) ||
+        may_omit_trim(volume, index, *std::ranges::min_element(copies, {}, &BlockCopy::sequence)) ||
         std::ranges::any_of(cluster_.get_context().repaired_extents, has_raised_sequence);
     if (!has_valid_sequences || std::tie(copies[0].state, copies[0].ciphertext) !=
                                     std::tie(copies[1].state, copies[1].ciphertext)) {
@@ -223,9 +217,8 @@ std::array<std::byte, kBlockBytes> DiskChecker::decrypt_block(const TrackedVolum
 }
 
 bool DiskChecker::is_copy(const BlockCopy& version, const WrittenBlock& block) {
-  const auto is_not_earlier = [&](RequestOrder order) { return order >= block.write.order; };
   if (block.write.is_trim &&
-      may_omit_trim(block.volume, block.registers.first, version, is_not_earlier))
+      may_omit_trim(block.volume, block.registers.first, version, block.write.order))
     return true;
   if (get_epoch(version.sequence) < block.write.order.lease_epoch) return false;
   const RegisterLayout& layout = block.volume.layout;
