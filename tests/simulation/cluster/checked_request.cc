@@ -1,10 +1,10 @@
 #include "simulation/cluster/checked_request.h"
 
-#include "data_plane/store/format.h"
-
 #include <array>
 #include <cstring>
 #include <utility>
+
+#include "data_plane/store/format.h"
 
 namespace keel::simulation {
 namespace {

@@ -69,16 +69,29 @@ TEST_P(AccountingTest, NamesASlowNetwork) {
   EXPECT_NEAR(measure_share(client, 4, &RequestTimes::network), 0.9, 0.1);
 }
 
-TEST_P(AccountingTest, NamesTheShardQueue) {
+wire::Lease make_lease_with_shard_cap() {
   // The client takes its caps from the first stripe, and a shard from the newest capability.
   wire::Lease lease = TestCluster::make_lease(2);
   wire::StripeGrant& grant = lease.stripes.back();
   grant.capability.qos.limit_iops = 50;
   grant.capability.issued_revision = Revision{11};
   grant.member_signatures.fill(wire::sign_capability(kNodeKey, grant.capability));
+  return lease;
+}
+
+TEST_P(AccountingTest, NamesTheShardQueue) {
   cluster.engine_options.skips_startup_window = true;
-  TestClient client{cluster, lease};
+  TestClient client{cluster, make_lease_with_shard_cap()};
   EXPECT_NEAR(measure_share(client, 64, &RequestTimes::shard_queue), 1, 0.05);
+}
+
+// With the default options, some writes first wait in the client.
+TEST_P(AccountingTest, NamesTheShardQueueBehindTheStartupWindow) {
+  TestClient client{cluster, make_lease_with_shard_cap()};
+  EXPECT_NEAR(measure_share(client, 64, &RequestTimes::shard_queue), 1,
+              GetParam() == Operation::kRead ? 0.05 : 0.15);
+  const RequestTimes times = client.get_volume().get_statistics().times;
+  EXPECT_NEAR(1.0 * (times.shard_queue + times.client_queue) / get_sum(times), 1, 0.05);
 }
 
 TEST_P(AccountingTest, NamesSlowMediaAndReportsOneIntervalUntilTheNextRequest) {
