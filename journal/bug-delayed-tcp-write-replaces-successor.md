@@ -31,20 +31,27 @@ The order of writes no longer depends on time.
 | Forget stale reads at the writer's `NBD_CMD_DISC` | The relay can see the end of the stream first, so the result would depend on timing |
 | A longer timeout, keepalive or a probe | A proxy answers them |
 
-## The second fix
+**Cost.** Writable volumes have no multi-conn over TCP, and a TCP writer cannot share a volume with another writer. If a dead client's very
+first write arrives between its successor's handshake and first write, the successor must reconnect. A connection remembers 1,024 read ranges
+exactly and the rest as one, so after more reads a first write can close it needlessly.
 
-Those rules left two cases. A successor that only read saw the dead client's writes arrive, and one that reconnected by itself kept its stale
-view. And if A had written, B connected, and then B's first write arrived, the agent received the same bytes whether A or B was the dead one.
+## What remains, and a fix that was undone
 
-The wrong guess was that the agent must decide which one is dead. It can instead close the connection, since a live client reconnects, and
-only a handshake shows that a client is alive. Two rules replace the fourth above:
+A successor that only reads can see the dead client's writes arrive, and one that reconnects by itself keeps its stale view. And if A has
+written, B connects, and then B's first write arrives, the agent receives the same bytes whether A or B is the dead one. It serves B, as every
+failover needs, so it cannot protect A.
+
+The agent need not decide which one is dead. It can close the connection, since a live client reconnects, and only a handshake shows that a
+client is alive. [A patch](experiments/tcp-readers-exclude-writers.patch) replaced the fourth rule with two, and passed both expected failures:
 
 | A TCP write closes its connection if | Closes the case of a successor that |
 |---|---|
 | Another connection, even a closed one, has read its range since its handshake. This is checked at the submission | Reads. Any delayed write that still runs precedes the successor's first read of its range, so no view is stale |
 | A later TCP connection is open, after waiting 1 s for it to close | Wrote on an earlier connection: its write is acknowledged only on a new one, which excludes the dead client |
 
-The wait decides only who must reconnect, and spares a guest the reconnection after most runs of `nbdinfo`.
+It was undone, because NBD does not tell a reader from a successor. A backup, or `nbdinfo` reading the first block, then disconnected a running
+guest, whose writes fail without `reconnect-delay`. `tcp_connection_dropped_during_stall` failed for that reason. That takes no fault, whereas
+the open cases take a death, a delay and a successor that was started without a forced detach.
 
 | Rejected | Why |
 |---|---|
@@ -52,8 +59,5 @@ The wait decides only who must reconnect, and spares a guest the reconnection af
 | The earlier writer wins | A dead client's backlog would close its successor in most failovers |
 | A TLS key update as a probe, which no proxy can answer | Not built: a client need answer only before its next data, and may be waiting for the reply |
 
-**Cost.** Writable volumes have no multi-conn over TCP, and a TCP writer cannot share a volume with another writer. A reader can stall it for
-1 s and make it reconnect, so without `reconnect-delay` its writes then fail. The agent remembers 1,024 read ranges for each TCP connection
-exactly and the rest as one, so after more reads a write can close it needlessly.
-
-**Tests.** `WriterExclusionTest` and `test_dead_tcp_client.py`. `test_tcp_stall.py` covers the last two scripts.
+**Tests.** `WriterExclusionTest`, whose `Delayed*` are the expected failures, and `test_dead_tcp_client.py`. `test_tcp_stall.py` covers the last
+two scripts.

@@ -58,6 +58,9 @@ def test_connections_outlast_the_handshake_timeout(cluster):
         send_requests(writer, 1)
     send_requests(writer, HANDSHAKE_TIMEOUT_SECONDS + 1)
     cluster.run_dev("resume", "controller-0")
+    while writer.handle.aio_in_flight():
+        writer.handle.poll(10)
+    writer.write_range(0, BLOCK_BYTES)
     for reader, cookie in reads:
         reader.wait_for_request(cookie)
 

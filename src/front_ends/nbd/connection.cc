@@ -16,8 +16,6 @@ constexpr std::size_t kSystemCallCostBytes = 4 << 10;
 // From this size, a system call of its own is cheaper than a copy through the buffers.
 constexpr std::size_t kDirectTransferBytesMin = 32 << 10;
 
-constexpr Duration kAdmissionRetryDelay = 2ms;
-
 }  // namespace
 
 Connection::Connection(ExportContext& context, std::unique_ptr<io::Socket> socket)
@@ -73,13 +71,8 @@ void Connection::wake() {
 
 // The volume applies overlapping requests in the order of submission. So it is enough that the
 // client was alive after the last request of another connection arrived.
-bool Connection::may_submit(const Command& command) {
+bool Connection::may_submit() {
   if (socket_ == nullptr) return false;
-  if (WriterExclusion::changes_foreign_read(*this, command)) {
-    log_exclusion("another connection has read the range of its write");
-    close();
-    return false;
-  }
   if (context_.verified_connection != this && socket_->has_hung_up()) return false;
   context_.verified_connection = this;
   return true;
@@ -94,14 +87,18 @@ bool Connection::is_negotiated() const {
 }
 
 void Connection::on_replacement() {
-  log_exclusion("another connection has written");
+  log_exclusion(WriterExclusion::Admission::kExcluded);
   close();
 }
 
-void Connection::log_exclusion(const char* reason) const {
+void Connection::log_exclusion(WriterExclusion::Admission admission) const {
   if (has_hung_up()) return;
-  logging::log_warning("closed an NBD connection over TCP, whose client may be dead",
-                       {{"volume", context_.name}, {"reason", reason}});
+  logging::log_warning(
+      admission == WriterExclusion::Admission::kStaleRead
+          ? "closed an NBD connection at its first write, because a TCP client has changed data "
+            "that it had read"
+          : "closed an NBD connection over TCP, because another connection has written",
+      {{"volume", context_.name}});
 }
 
 void Connection::on_readable() {
@@ -172,7 +169,6 @@ std::size_t Connection::parse_input(std::size_t slice_bytes) {
     } else {
       input_state_ = parse_handshake();
     }
-    if (socket_ == nullptr) input_state_ = InputState::kEnded;  // may_submit has closed it.
     if (input_state_ != InputState::kRunnable) break;
   }
   return cost;
@@ -201,14 +197,9 @@ Connection::InputState Connection::parse_request() {
   const Extensions& extensions = negotiation_.get_extensions();
   const auto error = validate_request(*header, extensions, context_.volume);
   if (!error && changes_data(*header)) {
-    TimerQueue& timers = context_.server.get_timers();
-    const auto admission = context_.writer_exclusion.admit_write(*this, timers.get_time());
-    if (admission == WriterExclusion::Admission::kWaiting) {
-      timers.schedule(admission_timer_, timers.get_time() + kAdmissionRetryDelay);
-      return InputState::kBlocked;
-    }
-    if (admission == WriterExclusion::Admission::kExcluded) {
-      log_exclusion("another connection has written, or a later one is open");
+    const auto admission = context_.writer_exclusion.admit_write(*this);
+    if (admission != WriterExclusion::Admission::kAdmitted) {
+      log_exclusion(admission);
       end_input();
       return InputState::kEnded;
     }

@@ -67,7 +67,7 @@ class Connection : public ListNode<Connection>,
   enum class InputState : std::uint8_t {
     kRunnable,    // The buffered input may allow progress.
     kIncomplete,  // Needs bytes from the socket.
-    kBlocked,     // Needs the output to drain, a permission, or the end of split_command_.
+    kBlocked,  // Needs the output to drain, FlowControl's permission, or the end of split_command_.
     kEnded,
   };
 
@@ -79,7 +79,7 @@ class Connection : public ListNode<Connection>,
   };
 
   void wake() override;
-  bool may_submit(const Command& command) override;
+  bool may_submit() override;
   void reset_verification() override { context_.verified_connection = nullptr; }
   void on_submission(const Command& command) override;
   bool is_negotiated() const override;
@@ -108,7 +108,7 @@ class Connection : public ListNode<Connection>,
   bool has_output() const { return !output_.empty() || !replies_.empty(); }
   bool can_send();
 
-  void log_exclusion(const char* reason) const;
+  void log_exclusion(WriterExclusion::Admission admission) const;
   void destroy_command(Command& command);
 
   ExportContext& context_;
@@ -116,7 +116,6 @@ class Connection : public ListNode<Connection>,
   std::unique_ptr<io::Socket> retired_socket_;  // Takes socket_ at close().
   Negotiation negotiation_;
   Timer negotiation_timer_;
-  Timer admission_timer_{[this] { wake(); }};  // Repeats WriterExclusion::admit_write.
 
   InputState input_state_ = InputState::kIncomplete;
   bool is_readable_ = false;
