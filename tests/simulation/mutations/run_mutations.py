@@ -86,7 +86,11 @@ def build_program(directory: Path, program: str, job_count: int) -> Path:
 def run_schedule(directory: Path, mutation: Mutation, job_count: int) -> str | None:
     """Builds and runs a scripted schedule. Returns its name if it failed."""
     program = build_program(directory, f"test_bin/{mutation.schedule_program}", job_count)
-    result = subprocess.run([program, f"--gtest_filter=*.{mutation.schedule}"], capture_output=True)
+    # The name may include its suite.
+    result = subprocess.run([program, f"--gtest_filter=*.{mutation.schedule}:{mutation.schedule}"],
+                            capture_output=True)
+    if b"[ RUN      ]" not in result.stdout:
+        sys.exit(f"{mutation.name}: {mutation.schedule_program} has no test {mutation.schedule}")
     return f"schedule {mutation.schedule}" if result.returncode != 0 else None
 
 
