@@ -57,3 +57,14 @@ A full store may omit a large trim of blocks that are already zero. That fix had
 `bench/isolation` judged no budget once any victim missed its own without aggressors. It now always judges the budget,
 and separately that of the tiers and operations that meet it alone. Since d9256c4 each bursting database of the main job
 has a client core of its own, which is gentler than the two shared cores before; that scenario is unchanged.
+
+## Mutations that nothing detected
+
+A model that reviewed changed tests ran some mutations. The runner put `*.` before each schedule, so the twelve names
+that include their suite matched no test. It now accepts both forms, and fails if no test runs. Two of those mutations
+then still survived:
+
+| Mutation | Why its test passed | New test |
+|---|---|---|
+| `check_confirms_later_reads` | The test paused the holder before it had sent the silent replica an epoch check | `SharedClockTest.CheckThatArrivesAfterAPauseConfirmsNoLaterRead` |
+| `tail_read_waits_for_hung_disk` | The takeover could do without the hung member | `UnreadableTailTest.DiskThatHangsAfterItsPromiseDoesNotBlockATakeoverWithRestartedMembers` |

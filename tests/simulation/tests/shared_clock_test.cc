@@ -56,6 +56,35 @@ TEST_F(SharedClockTest, CheckFromBeforeAPauseConfirmsNoLaterRead) {
   EXPECT_FALSE(first_read->has_value() || second_read->has_value());
 }
 
+// B's replies to the first reads are in flight until H1 has submitted two more.
+TEST_F(SharedClockTest, CheckThatArrivesAfterAPauseConfirmsNoLaterRead) {
+  constexpr Duration kReplyDelay = 1s;
+  LeaseSession& first = attach(h1_);
+  write(first, kX);
+  partition(h1_.get_host(), kControllerHost);
+  partition(h1_.get_host(), w_.get_host());
+  partition(h2_.get_host(), a_.get_host());
+  b_.set_paused(true);
+  for (int count = 0; count < 2; ++count) start_request(first, Operation::kRead, kY);
+  cluster_.run_for(2ms);
+  h1_.pause_with_clock();
+  cluster_.run_for(10ms);
+  context_.network.set_options({.latency = {kReplyDelay, kReplyDelay, 0}});
+  const TimePoint resume_time = context_.loop.get_time() + kReplyDelay - 3ms;
+  b_.set_paused(false);
+  cluster_.run_for(1ms);
+  context_.network.set_options({});
+  write(attach(h2_), kX);
+  ASSERT_LT(context_.loop.get_time(), resume_time);
+  cluster_.run_for(resume_time - context_.loop.get_time());
+  context_.network.block_link(h1_.get_host(), b_.get_host());
+  const PendingOutcome first_read = start_request(first, Operation::kRead, kX);
+  const PendingOutcome second_read = start_request(first, Operation::kRead, kX);
+  h1_.set_paused(false);
+  cluster_.run_for(1s);
+  EXPECT_FALSE(first_read->has_value() || second_read->has_value());
+}
+
 TEST_F(SharedClockTest, WitnessConfirmsReadsWhileAReplicaStallsOrIsDown) {
   LeaseSession& holder = attach(h1_);
   const ContentId x1 = write(holder, kX);

@@ -74,5 +74,21 @@ TEST_F(UnreadableTailTest, DiskThatHangsAfterItsPromiseDoesNotBlockTheTakeover) 
   EXPECT_EQ(read(second, kX), x1_);
 }
 
+// The takeover needs A's promise, so it must read the write from B.
+TEST_F(UnreadableTailTest, DiskThatHangsAfterItsPromiseDoesNotBlockATakeoverWithRestartedMembers) {
+  for (SimulatedNode* node : {&b_, &w_}) {
+    node->crash(CrashKind::kPowerLoss);
+    node->start();
+  }
+  cluster_.run_for(2s);
+  w_.set_paused(true);  // The holder then chooses its history only after both promises are durable.
+  LeaseSession& second = start_attach(h2_);
+  wait_for_probe(Probe::kPromiseRaised, a_.get_host());
+  cluster_.run_for(10ms);
+  a_.set_device_hung(true);
+  w_.set_paused(false);
+  EXPECT_EQ(read(second, kX), x1_);
+}
+
 }  // namespace
 }  // namespace keel::simulation
