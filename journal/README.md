@@ -150,6 +150,8 @@ Each entry is named after the first script or test that showed its bug.
 - [Formatting an added disk recreated a missing store](bug-added-disk-recreates-missing-store.md)
 - [Machines added after an upgrade lacked the cluster's settings](bug-added-machine-lacks-settings-after-upgrade.md)
 - [A restart removed a dirty bitmap from a snapshot's export](bug-agent-restart-drops-dirty-bitmap.md)
+- [A reconnection during a migration lost the dirty log](bug-agent-restart-loses-dirty-log.md)
+- [A restart unbooked raised reservations](bug-agent-restart-unbooks-reservations.md)
 - [The agent had no socket for 180 s](bug-agent-without-socket.md)
 - [Shards split their file system wrongly, and only once](bug-appended-shard-overbooks-file-system.md)
 - [An attach delayed the agent's stop by 60 s](bug-attach-delays-agent-stop.md)
@@ -160,29 +162,37 @@ Each entry is named after the first script or test that showed its bug.
 - [Block status requests delayed their neighbors](bug-block-status-stalls-agent-core.md)
 - [Aggressors take bursty premium volumes above their budget](bug-bursts-miss-budget-beside-aggressors.md)
 - [A standby accepted requests](bug-cancelled-migration-stale-write.md)
+- [Concurrent tenant updates undid each other](bug-concurrent-tenant-updates-undo-each-other.md)
 - [A new connection stopped a polling core for 30 ms](bug-connections-stall-polling-core.md)
 - [Plain use on Btrfs took both replicas offline](bug-copy-on-write-file-system-fails-store.md)
 - [A corrupt last block could be neither overwritten nor trimmed](bug-corrupt-last-block-cannot-be-overwritten.md)
 - [A takeover trusted a restarted member](bug-corrupt-log-end-loses-write.md)
 - [A takeover that could not read a tail never ended](bug-corrupt-tail-block-blocks-takeover.md)
 - [A volume was confirmed before any backup had its key](bug-creation-precedes-backup.md)
+- [Degraded stripes fail over when the whole network becomes slow](bug-degraded-stripes-fail-over-on-slow-network.md)
 - [A dead TCP client's writes replaced its successor's](bug-delayed-tcp-write-replaces-successor.md)
 - [A lease was mistaken for an attachment](bug-delete-attached-volume-during-repair.md)
 - [A deletion dropped the I/O that was still queued](bug-delete-drops-queued-usage.md)
 - [A restart disconnected a stopped guest](bug-destination-restart-hangs-guest.md)
 - [A detach closed an idle connection while another still wrote](bug-detach-closes-idle-connection-early.md)
 - [A disconnected client wrote into a later attachment](bug-disconnected-client-writes-into-later-attachment.md)
+- [Drains, removals and the formatting of a quarantined store ignored orphans](bug-drain-and-remove-discard-orphans.md)
+- [A drain and the move of an excluded replica waited for each other](bug-drain-deadlocks-with-excluded-replica.md)
 - [A drain overbooked the stores of witnesses](bug-drain-overbooks-witness.md)
-- [The status does not say what a drain waits for](bug-drain-status-omits-cause.md)
+- [The status did not say what a drain waits for](bug-drain-status-omits-cause.md)
+- [A drained shard was filled again after its store was formatted](bug-drained-shard-refills-after-quarantine.md)
 - [An emptied etcd fenced attached volumes](bug-empty-etcd-fences-holders.md)
 - [A full etcd started rebuilds of live nodes](bug-etcd-quota-counts-as-node-silence.md)
+- [Each stall of etcd started replacement_timeout again](bug-etcd-stall-restarts-replacement-timeout.md)
 - [The C++ example failed with `busy`](bug-example-fails-with-busy.md)
 - [`keel volume explain` forgot a recent stall](bug-explain-forgets-recent-worst-second.md)
 - [`keel volume explain` blamed a failover of four years](bug-explain-reports-negative-failover-time.md)
+- [Each retry of a failed shard cancelled its rebuild](bug-failed-disk-retry-cancels-rebuild.md)
 - [A fenced TCP client wrote into a later attachment](bug-fenced-tcp-client-writes-into-later-attachment.md)
 - [A restore took missing members for proof](bug-finish-restore-ignores-offline-shards.md)
-- [Reserved writes on flash break a budget](bug-flash-sold-at-burst-rate.md)
+- [Reserved writes on flash broke a budget](bug-flash-sold-at-burst-rate.md)
 - [A forced attach changed a standby's protocol](bug-forced-attach-changes-standby-protocol.md)
+- [Forked clients repeated request identifiers](bug-forked-clients-repeat-request-ids.md)
 - [Syncs that never caught up with a busy volume](bug-frequent-snapshots-prevent-rejoin.md)
 - [A stripe waits without limit for space on one member](bug-full-member-blocks-stripe.md)
 - [A stale replica in a full store stayed stale](bug-full-stale-replica-blocks-reads.md)
@@ -190,39 +200,47 @@ Each entry is named after the first script or test that showed its bug.
 - [Trims of empty ranges used up a full store's reserve](bug-full-store-refuses-large-trims.md)
 - [Writes waited without limit for a full witness](bug-full-witness-blocks-writes.md)
 - [Admission sold more than a core serves within the budgets](bug-fully-booked-cluster-misses-budget.md)
+- [A stuck request made a handover block the guest](bug-handover-waits-for-stuck-request.md)
 - [Overlapping requests stalled a client core](bug-hot-block-stalls-agent-core.md)
 - [One hung controller got a healthy destination fenced](bug-hung-controller-fences-destination.md)
 - [A node's record was taken for the health of its stores](bug-hung-disk-counts-as-healthy.md)
 - [An idle holder left an obsolete delta on a rolled-back witness](bug-idle-holder-leaves-obsolete-delta.md)
 - [An idle holder left a restarted witness unconfirmed](bug-idle-holder-leaves-witness-unconfirmed.md)
 - [Imports fill a link's queue before they have a congestion window](bug-imports-fill-link-at-start.md)
+- [Tests that failed now and then](bug-intermittent-test-failures.md)
+- [A new attach let the clients of a fenced export back in](bug-interrupted-attach-revives-fenced-client.md)
 - [A joint view confined a client that paces](bug-joint-view-confines-pacing-client.md)
 - [A controller could not load its records from an older etcd](bug-large-page-blocks-controller-start.md)
 - [Neighbors' large reads took a skewed volume's reservation](bug-large-reads-take-shifted-reservation.md)
+- [A large vhost-user-blk write waited for other volumes](bug-large-vhost-write-waits-for-stalled-volumes.md)
 - [An error told a host the name of a volume that was not assigned to it](bug-lease-report-leaks-volume-name.md)
 - [The library crashed its program at exit](bug-library-crashes-at-exit.md)
-- [Accepted requests wait for seconds instead of getting `busy`](bug-long-waits-without-busy.md)
+- [Accepted requests waited for seconds instead of getting `busy`](bug-long-waits-without-busy.md)
 - [A volume could not fail over after a swap whose reply was lost](bug-lost-swap-reply-blocks-failover.md)
 - [Lowering a cap during a stall confined a client that paces](bug-lowered-cap-confines-pacing-client.md)
 - [Any maintenance silenced the redundancy alert](bug-maintenance-silences-redundancy-alert.md)
 - [Many corrupt blocks stalled reads and rebuilds](bug-many-corrupt-blocks-hang-reads.md)
+- [A migration's source repeated old writes](bug-migrated-source-replays-writes.md)
 - [After a live migration on one TCP export, the guest's writes failed](bug-migration-on-tcp-export-fails-writes.md)
 - [A migration repeated the wrong requests](bug-migration-with-agent-down.md)
 - [Space was sold again before a node had heard of its deletion](bug-missed-deletion-refuses-admitted-writes.md)
 - [A modified client exceeds its cap](bug-modified-client-exceeds-cap.md)
 - [Names could contain C1 control characters](bug-name-accepts-c1-controls.md)
 - [Admission sold the space of orphans](bug-orphans-use-unbooked-space.md)
+- [An overloaded controller counted live nodes as down](bug-overloaded-controller-counts-nodes-down.md)
 - [One refused batch lost all of a host's claims](bug-oversized-claim-batch-loses-volumes.md)
 - [A restore never ended if a node's inventory exceeded 32 MiB](bug-oversized-inventory-blocks-restore.md)
 - [Writers of partial blocks got 63% of their reservation](bug-partial-block-writes-miss-reservation.md)
+- [Two machines that paused together read old data](bug-paused-machines-read-old-data.md)
 - [A pending resize and a drain waited for each other](bug-pending-resize-blocks-drain.md)
 - [`poll` consumed a `wake`](bug-poll-consumes-wake.md)
 - [A tighter tier starved the others on a client core](bug-premium-volumes-starve-lower-tier.md)
 - [One QEMU could stall or crash the agent](bug-qemu-stalls-or-crashes-agent.md)
 - [Reads that never complete, and two clocks that stop together](bug-reads-never-complete-on-slow-network.md)
 - [A very slow device was never emptied](bug-rebalancer-ignores-very-slow-device.md)
-- [A resync exceeds the recovery limit](bug-recovery-exceeds-limit.md)
+- [A resync exceeded the recovery limit](bug-recovery-exceeds-limit.md)
 - [A refused deletion had deleted snapshots](bug-refused-delete-removes-snapshots.md)
+- [A refused forced attach fenced the holder](bug-refused-forced-attach-fences-holder.md)
 - [A refused store was modified](bug-refused-store-is-modified.md)
 - [A released host kept writing after a rollback](bug-released-host-writes-after-rollback.md)
 - [A removed node without an online store activated itself](bug-removed-node-reactivates-itself.md)
@@ -230,18 +248,28 @@ Each entry is named after the first script or test that showed its bug.
 - [Renames broke retries](bug-rename-retry-fails.md)
 - [A repeated detach left a stale replica that counted as clean](bug-repeated-detach-hides-stale-replica.md)
 - [Repeated reads were missing from the dirty log](bug-repeated-read-not-logged.md)
+- [Replacing a token took a node down](bug-replaced-token-takes-node-down.md)
 - [A restore replayed requests instead of their effects](bug-replayed-rollback-replaces-other-volume.md)
+- [A request at its own cap was called stalled](bug-request-at-its-cap-called-stalled.md)
 - [A fully booked cluster misses reservations with a node down or a moving hot stripe](bug-reservations-missed-with-node-down.md)
 - [Reads waited for a store's growth](bug-reserved-first-writes-stall-reads.md)
+- [A guest that was stopped during a restart sees no resize](bug-resize-after-paused-restart.md)
+- [A restart during a queue's stop hung the guest](bug-restart-during-queue-stop-hangs-guest.md)
 - [A node's restart under 2,000 clients breaks the budgets](bug-restart-storm-widens-tail.md)
 - [A restore adopted members that a salvage had discarded](bug-restore-adopts-replica-discarded-by-salvage.md)
 - [A restore cancelled drains](bug-restore-cancels-drain.md)
-- [A restore drops the assignments of a volume that is newer than the backup](bug-restore-drops-assignments-of-new-volume.md)
+- [The members of an attached snapshot became orphans](bug-restore-counts-attached-snapshot-as-orphans.md)
+- [A restore detached the volume of a host that was down](bug-restore-detaches-volume-of-silent-host.md)
+- [A restore dropped the logged state of what was newer than the backup](bug-restore-drops-assignments-of-new-volume.md)
 - [A restore dropped both members to which an unreachable holder wrote](bug-restore-drops-pair-of-unreachable-holder.md)
 - [A restore fenced a running host that was in standby](bug-restore-fences-standby.md)
+- [A restore forgot that a takeover had given up a replica](bug-restore-forgets-abandoned-replica.md)
 - [After the loss of etcd, nodes formatted missing stores](bug-restore-formats-missing-store.md)
 - [A restore turned an interim reservation into an override](bug-restore-makes-interim-reservation-permanent.md)
+- [A restore did not notice that its logs ended early](bug-restore-misses-end-of-logs.md)
+- [A claim reverted rates that the backup had](bug-restore-reverts-rates-in-backup.md)
 - [A sync skipped the blocks of a page that its target could not read](bug-resync-skips-blocks-after-read-error.md)
+- [A disk that returned after a restore took its node down](bug-returning-disk-takes-node-down-after-restore.md)
 - [Under load, a returning node stays degraded and live nodes count as down](bug-returning-node-under-load.md)
 - [A former shard's disk was overwritten although it had other data](bug-reused-disk-is-formatted.md)
 - [A revoked token committed an attach](bug-revoked-token-commits-attach.md)
@@ -254,7 +282,7 @@ Each entry is named after the first script or test that showed its bug.
 - [Small writes waited behind their volume's throttled large write](bug-small-writes-wait-behind-throttled-write.md)
 - [An attached snapshot kept the caps from its attach](bug-snapshot-export-ignores-lowered-cap.md)
 - [A snapshot lacked a dead client's writes](bug-snapshot-misses-dead-client-writes.md)
-- [An attached snapshot cannot fail over without a controller](bug-snapshot-reader-waits-for-controller.md)
+- [An attached snapshot could not fail over without a controller](bug-snapshot-reader-waits-for-controller.md)
 - [Rotating snapshots kept the scrubber from finishing](bug-snapshot-rotation-stalls-scrubber.md)
 - [The controller accepted any sequence for a snapshot](bug-snapshot-sequence-of-later-lease.md)
 - [The roles of a live migration were lost or reversed](bug-source-loses-role.md)
@@ -268,9 +296,12 @@ Each entry is named after the first script or test that showed its bug.
 - [A lost TCP packet delays a failover to 0.85 s](bug-tcp-stall-delays-failover.md)
 - [One tenant's updates starved the rebuilds](bug-tenant-updates-starve-rebuild.md)
 - [A read error was taken for the loss of blocks](bug-transient-read-error-discards-map.md)
+- [Background work that no volume is charged for](bug-uncharged-background-work.md)
 - [An upgraded cluster kept host tokens that attached every volume](bug-unlimited-host-tokens-after-upgrade.md)
 - [An agent that served nothing counted as healthy](bug-unresumed-export-counts-as-healthy.md)
+- [A disk that could be read but not written blocked a takeover for ever](bug-unwritable-disk-blocks-takeover.md)
 - [An agent dropped each lease that it could not record](bug-unwritable-state-directory.md)
+- [The upgrade from 0.1.0 fenced a volume that had been repaired](bug-upgrade-fences-repaired-volume.md)
 - [Waiting attaches blocked every command of the agent](bug-waiting-attaches-block-agent-commands.md)
 - [Tests that had become weaker](bug-weakened-tests.md)
 - [Weighted shares err by more than 10%](bug-weighted-shares-err.md)

@@ -23,7 +23,7 @@ from harness import MIB, DevCluster, run_command
 
 ARCHIVE_FILE_NAME = "state.tar.xz"
 MANIFEST_FILE_NAME = "manifest.json"
-ARCHIVED_PATTERNS = ("node-*/stores", "etcd-0/data", "agent/state", "controller-0/audit.log",
+ARCHIVED_PATTERNS = ("node-*/stores", "etcd-0/data", "agent/state", "controller-0/audit*.log",
                      "credentials/cluster.*", "backup")
 # The fields of each listing that no restart, repair or restore changes.
 STABLE_FIELDS = {
