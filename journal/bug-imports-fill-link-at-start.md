@@ -13,7 +13,8 @@ that queue.
 
 Each channel has a `StartupWindow`. It starts at one chunk, and grows by half in each round trip while it is full and its
 connection's pings are timely. It halves in confirmed congestion, and returns to one chunk after 100 ms below half its
-size. Requests with a p99 budget pass it, and it always carries twice the stripe's share of the reservation.
+size. Requests with a p99 budget pass it, and it always carries twice the stripe's share of the reservation,
+or [of all of it](bug-bulk-tenants-starve-recovery.md) for conforming requests.
 
 It also covers large conforming requests, which the `CongestionWindow` exempts. Their permitted burst alone is 12 ms of the
 test's link.

@@ -12,6 +12,10 @@ namespace {
 constexpr Duration kCredit = 15ms;
 // The pulls that were outstanding when a pause began must not prolong it by seconds.
 constexpr Duration kPauseMax = 100ms;
+// Bounds the queue that recovery causes on a link that cannot carry its reservation.
+constexpr Duration kReservedLatencyMax = 20ms;
+// Whole pulls may fill only two thirds of the window.
+constexpr double kReservedWindowFactor = 1.5;
 
 }  // namespace
 
@@ -26,12 +30,20 @@ void PullPacer::enqueue(Pull& pull, std::uint32_t block_count) {
   schedule_next_pull();
 }
 
+std::uint32_t PullPacer::get_window_block_count() const {
+  const double reserved_block_count =
+      std::min<double>(kReservedWindowFactor * reservation_iops_ * (reply_latency_ / 1.0s),
+                       kOutstandingBlockCountMax);
+  return std::max(network_window_.get_block_count(),
+                  static_cast<std::uint32_t>(reserved_block_count));
+}
+
 std::uint32_t PullPacer::get_pull_block_count_max() const {
-  return std::min(network_window_.get_block_count() / 2, kChunkBlockCount);
+  return std::min(get_window_block_count() / 2, kChunkBlockCount);
 }
 
 bool PullPacer::is_network_window_full() const {
-  return awaited_block_count_ + get_pull_block_count_max() > network_window_.get_block_count();
+  return awaited_block_count_ + get_pull_block_count_max() > get_window_block_count();
 }
 
 bool PullPacer::is_limited_by_network() const {
@@ -40,6 +52,8 @@ bool PullPacer::is_limited_by_network() const {
 
 void PullPacer::record_reply(Pull& pull, transport::QueueState state) {
   if (pull.awaited_block_count_ == 0) return;
+  const Duration latency = std::min(timers_.get_time() - pull.send_time_, kReservedLatencyMax);
+  reply_latency_ += (latency - reply_latency_) / 8;
   // Recovery yields sooner than volumes, whose weights a false alarm would override.
   if (state == transport::QueueState::kMeasured) state = transport::QueueState::kConfirmed;
   network_window_.record_reply(pull.awaited_block_count_, /*shard_time=*/{}, state);
@@ -69,6 +83,7 @@ void PullPacer::send_next_pull() {
     network_window_.check_expiry(timers_.get_time());
     pull.paced_block_count_ = std::min(pull.paced_block_count_, get_pull_block_count_max());
     pull.awaited_block_count_ = pull.paced_block_count_;
+    pull.send_time_ = timers_.get_time();
     awaited_block_count_ += pull.awaited_block_count_;
     network_window_.record_use(awaited_block_count_, timers_.get_time());
     if (is_limited_by_network()) network_window_.record_limit(awaited_block_count_);

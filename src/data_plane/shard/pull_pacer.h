@@ -12,6 +12,7 @@ namespace keel::shard {
 // buffer the recovery budgets of all its sources together. See journal/recovery-budget.md.
 //
 // The budget knows nothing of the link, so a StartupWindow also bounds the blocks in the network.
+// Volumes can keep a queue there for ever, so the window always carries the budget's reservation.
 class PullPacer {
  public:
   // 8 MiB, which are requested and not yet durable.
@@ -29,11 +30,13 @@ class PullPacer {
 
     std::uint32_t paced_block_count_ = 0;
     std::uint32_t awaited_block_count_ = 0;  // Requested, and not yet received.
+    TimePoint send_time_;
   };
 
   explicit PullPacer(TimerQueue& timers) : timers_(timers) {}
 
   void set_rate(double blocks_per_second) { tag_.set_rate(blocks_per_second); }
+  void set_reservation(double blocks_per_second) { reservation_iops_ = blocks_per_second; }
   // Pauses add up, and run concurrently with the waits that the rate causes.
   void pause(Duration duration);
 
@@ -48,6 +51,7 @@ class PullPacer {
   void release(Pull& pull);
 
  private:
+  std::uint32_t get_window_block_count() const;
   std::uint32_t get_pull_block_count_max() const;
   bool is_network_window_full() const;
   void schedule_next_pull();
@@ -56,6 +60,8 @@ class PullPacer {
   TimerQueue& timers_;
   Timer timer_{[this] { send_next_pull(); }};
   qos::RateTag tag_;
+  double reservation_iops_ = 0;
+  Duration reply_latency_{};  // A moving average, which is at most kReservedLatencyMax.
   TimePoint pause_end_;
   IntrusiveList<Pull, Pull> waiting_;
   std::uint32_t outstanding_block_count_ = 0;

@@ -107,18 +107,20 @@ void Channel::measure_queue(unsigned repeat_count) { connection_->measure_queue(
 
 bool Channel::admits_request(qos::Priority priority, std::uint32_t block_count) const {
   return has_credit() &&
-         (has_p99_budget(priority, block_count) || fits_startup_window(block_count));
+         (has_p99_budget(priority, block_count) || fits_startup_window(priority, block_count));
 }
 
-// Whatever queue others cause, the window carries twice the stripe's share of the reservation.
-bool Channel::fits_startup_window(std::uint32_t block_count) const {
+// Whatever queue others cause, the window carries twice the reservation, all of which may go to
+// this stripe. Bulk requests get only the stripe's share, since no rate bounds them.
+bool Channel::fits_startup_window(qos::Priority priority, std::uint32_t block_count) const {
   const std::uint32_t window = startup_window_.get_block_count();
   if (used_credit_ < wire::kCreditWindowMin || used_credit_ + block_count <= window ||
       window >= credit_window_ || pool_.skips_startup_window())
     return true;
   const wire::Capability& capability = target_.capability;
   const double seconds = (get_round_trip() + kReservedShardTime) / 1.0s;
-  return used_credit_ * capability.stripe_count < 2 * seconds * capability.qos.reservation_iops;
+  const std::uint32_t share_count = priority == qos::Priority::kBulk ? capability.stripe_count : 1;
+  return used_credit_ * share_count < 2 * seconds * capability.qos.reservation_iops;
 }
 
 void Channel::send(wire::FrameHeader header, std::initializer_list<Bytes> body,
@@ -154,7 +156,10 @@ void Channel::transmit(wire::FrameHeader header, std::initializer_list<Bytes> bo
   if (!uses_startup_window(header.type)) return;
   startup_window_.check_expiry(pool_.get_timers().get_time());
   startup_window_.record_use(used_credit_, pool_.get_timers().get_time());
-  if (has_p99_budget(header.priority, header.credit) || fits_startup_window(header.credit)) return;
+  // The window must also grow for the bulk requests that may follow a conforming one.
+  if (has_p99_budget(header.priority, header.credit) ||
+      fits_startup_window(qos::Priority::kBulk, header.credit))
+    return;
   startup_window_.record_limit(used_credit_);
   measure_queue();
 }

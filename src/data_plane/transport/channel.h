@@ -86,7 +86,7 @@ class Channel : public ListNode<Channel> {
   void handle_disconnect();
   void reset();
   void classify_request(const wire::FrameHeader& header);
-  bool fits_startup_window(std::uint32_t block_count) const;
+  bool fits_startup_window(qos::Priority priority, std::uint32_t block_count) const;
   bool is_draining() const;
   void move_if_drained();
   void cancel_move();

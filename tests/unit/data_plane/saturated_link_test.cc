@@ -9,6 +9,8 @@ namespace keel::data_plane_test {
 namespace {
 
 constexpr Duration kBudget = 5ms;
+constexpr simulation::NetworkOptions kGigabitLink{
+    .latency = {15us, 35us, 0}, .buffer_bytes = 4 << 20, .link_bytes_per_second = 125'000'000};
 
 class SaturatedLinkTest : public testing::Test {
  protected:
@@ -40,6 +42,12 @@ class SaturatedLinkTest : public testing::Test {
     for (std::size_t index = 1; index < volumes_.size(); ++index)
       volumes_[index].set_load(
           {.depth = 256, .read_share = read_share, .request_bytes = kChunkBytes});
+  }
+
+  void saturate_link(std::size_t first_import_index) {
+    for (std::size_t index = first_import_index; index < volumes_.size(); ++index)
+      volumes_[index].set_load({.depth = 128, .request_bytes = kChunkBytes});
+    cluster_.loop.run_for(1s);
   }
 
   // Thirty volumes use about 8.5 MB/s together. Node 0 then misses 10 s of their writes.
@@ -99,6 +107,50 @@ TEST_F(SaturatedLinkTest, ReadsKeepTheirBudgetBesideImportsOnAGigabitLink) {
   const std::int64_t p99_us = measure_read_p99_us(2s);
   EXPECT_LE(p99_us, 5 * kBudget / 1us);
   test::allow_known_issue([&] { EXPECT_LE(p99_us, kBudget / 1us); });
+}
+
+TEST_F(SaturatedLinkTest, RecoveryGetsItsReservationBesideImportsOnAGigabitLink) {
+  constexpr std::uint64_t kReservationIops = 3000;
+  cluster_.network.set_options(kGigabitLink);
+  add_volumes(1, 32 << 20);
+  add_volumes(6, 4 << 20);
+  cluster_.kill_node(0);
+  volumes_.front().set_load({.depth = 16, .request_bytes = kChunkBytes});
+  cluster_.loop.run_for(1s);
+  volumes_.front().set_load({.rate_iops = 10, .read_share = 1});
+  cluster_.start_node(0);
+  // The sync starts on an idle link, with a budget that leaves most blocks for the measurement.
+  shard::Shard& shard = *cluster_.get_node(0).shard;
+  shard.set_recovery_budget({100, 100});
+  const auto count_synced_blocks = [&] {
+    return shard.get_statistics().synced_bytes / kBlockBytes;
+  };
+  ASSERT_TRUE(cluster_.loop.run_until([&] { return count_synced_blocks() > 300; }, 10s));
+  saturate_link(/*first_import_index=*/1);
+  shard.set_recovery_budget({kReservationIops, 50'000});
+  const std::uint64_t initial_count = count_synced_blocks();
+  cluster_.loop.run_for(1s);
+  EXPECT_GE(count_synced_blocks() - initial_count, kReservationIops);
+}
+
+// A working set of one chunk is in one stripe.
+TEST_F(SaturatedLinkTest, OneStripeCarriesTheReservationBesideImportsOnAGigabitLink) {
+  constexpr std::uint64_t kReservationIops = 8000;
+  cluster_.network.set_options(kGigabitLink);
+  add_volumes(6, 4 << 20);
+  LoadedVolume writer{cluster_,
+                      VolumeId{7},
+                      {.reservation_iops = kReservationIops},
+                      kBudget,
+                      {.working_set_bytes = kChunkBytes}};
+  saturate_link(/*first_import_index=*/0);
+  writer.set_load(
+      {.rate_iops = 0.9 * kReservationIops / kChunkBlockCount, .request_bytes = kChunkBytes});
+  cluster_.loop.run_for(1s);
+  writer.take_result();
+  cluster_.loop.run_for(2s);
+  EXPECT_GE(writer.take_result().write_latencies.size() * kChunkBlockCount / 2,
+            0.8 * kReservationIops);
 }
 
 TEST_F(SaturatedLinkTest, NodeRejoinsWithinTenSecondsOverAFastLink) {
