@@ -97,11 +97,12 @@ void Holder::send_requests() {
   if (state_ >= State::kFenced) return;
   if (std::exchange(needs_step_, false)) run_step();
   if (state_ < State::kFenced) combined_reads_.send_requests();
+  if (state_ == State::kViewChangeFailed) start_reads_without_view();
   if (state_ != State::kServing && state_ != State::kChangingView) return;
   if (const auto slot = bypass_.find_stalled_replica()) bypass_member(*slot);
   if (bypass_.can_avoid_stalled_witness()) bypass_member(wire::kWitnessSlot);
   if (view_change_) {
-    while (may_read() && !combined_reads_.is_active() && reads_.start_next()) continue;
+    start_reads_without_view();
     return view_change_->send_requests();
   }
   // Reads and writes take turns at the credit that they share.
@@ -109,6 +110,10 @@ void Holder::send_requests() {
     has_started = reads_.start_next();
     has_started |= !reads_.has_barrier() && writes_.start_next();
   }
+}
+
+void Holder::start_reads_without_view() {
+  while (may_read() && !combined_reads_.is_active() && reads_.start_next()) continue;
 }
 
 void Holder::add_counters(HolderCounters& sum) const {
@@ -203,6 +208,7 @@ void Holder::set_state(State state) {
 }
 
 void Holder::break_view() {
+  is_sync_refused_ = false;
   if (state_ == State::kServing) set_state(State::kViewBroken);
   if (state_ == State::kChangingView) set_state(State::kViewChangeFailed);
 }
@@ -488,7 +494,9 @@ void Holder::on_reply(MemberLink& link, const wire::Frame& frame) {
     default:
       if (header.view_id != group_.get_view_id() || handle_view_reply(link, frame)) return;
       group_.penalize_link(link);
-      if (group_.get_pair().contains(link.slot)) break_view();
+      if (!group_.get_pair().contains(link.slot)) return;
+      break_view();
+      is_sync_refused_ = header.type == MessageType::kSync;
   }
 }
 

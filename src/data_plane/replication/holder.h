@@ -107,11 +107,14 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   bool is_serving() const { return state_ == State::kServing; }
   // Adopted writes may have been acknowledged, and only the first accepted view settles them.
   bool may_read() const {
-    return is_serving() || (state_ == State::kChangingView && group_.has_served());
+    const bool awaits_view =
+        state_ == State::kChangingView || (state_ == State::kViewChangeFailed && is_sync_refused_);
+    return is_serving() || (awaits_view && group_.has_served());
   }
   // Asserts that the holder may go from its present state to `state`.
   void set_state(State state);
   void break_view();
+  void start_reads_without_view();
   void request_step();
   // Does all work other than reads and writes. Their successful replies need no step.
   void run_step();
@@ -158,6 +161,8 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   bool is_flush_requested_ = false;
   bool is_flushed_ = false;
   bool is_witness_full_ = false;
+  // Only a refused sync has caused kViewChangeFailed, so a current replica still serves reads.
+  bool is_sync_refused_ = false;
   ViewId fencing_view_id_{};
   std::optional<MemberId> full_member_id_;  // See wire::StripeReport.
   TimePoint view_start_time_;

@@ -15,9 +15,10 @@ Duration get_check_timeout(const StripeOperation& operation) {
                                    : kBulkCheckTimeout + 2 * operation.slack_us * 1us;
 }
 
-// A check may exceed the credit window, but not pile up at a silent member.
+// A check may exceed the credit window, but not pile up at a silent member. A full member
+// is penalized for each sync that it refuses, but still answers checks.
 bool can_check(const MemberLink& link) {
-  return link.is_usable() &&
+  return (link.is_usable() || (link.is_full && link.is_reachable())) &&
          (link.channel.has_credit() || link.checked_read_count <= link.confirmed_read_count);
 }
 

@@ -227,6 +227,23 @@ TEST(FullStoreTest, AFullStaleReplicaAndTheWitnessServeReadsTogether) {
   EXPECT_TRUE(is_filled(client.requests.back().bytes, 1));
 }
 
+TEST(FullStoreTest, TheCurrentReplicaServesReadsWithoutTheWitnessWhileTheStaleOneIsFull) {
+  TestCluster cluster;
+  install_small_disk(cluster, 1);
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  cluster.kill_node(1);
+  client.run(Operation::kWrite, 0, 24 * kMiB, 1);
+  cluster.start_node(1);
+  cluster.loop.run_for(10s);
+  cluster.kill_node(2);
+  cluster.loop.run_for(2s);
+  const TimePoint start_time = cluster.loop.get_time();
+  for (std::uint64_t index = 0; index < 500; ++index)
+    ASSERT_TRUE(
+        is_filled(client.run(Operation::kRead, index * 12 * kBlockBytes, kBlockBytes).bytes, 1));
+  EXPECT_LT((cluster.loop.get_time() - start_time) / 1ms, 500);
+}
+
 // Replica 1 has missed more than fits its store. The first chunk has a block that only it has, one
 // that was overwritten since, one that was trimmed, and one that was first written.
 class FullStaleReplicaTest : public testing::Test {
