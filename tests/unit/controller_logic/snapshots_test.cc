@@ -227,6 +227,25 @@ TEST_F(SnapshotTest, NamesAreUnambiguousAndCountsAreLimited) {
   EXPECT_ERROR(request_snapshot("last"), kInsufficientCapacity, "maximum of 256");
 }
 
+TEST_F(SnapshotTest, RotationStopsUntilTheMembersReceiveItsDeletions) {
+  const auto rotate_snapshots = [&](std::uint32_t count) {
+    for (; count > 0; --count) {
+      const std::string name = std::to_string(report_number);
+      take_snapshot(name);
+      delete_snapshot(name);
+    }
+  };
+  const auto members = state.find_volume(lease.volume_id)->stripes[1].members;
+  silent_nodes = {get_node_index(members[0].store_id), get_node_index(members[1].store_id)};
+  advance_time(60s);
+  rotate_snapshots(kSnapshotCountMax);
+  EXPECT_ERROR(rotate_snapshots(kSnapshotCountMax), kConflict, "2 members of stripe");
+
+  silent_nodes.erase(silent_nodes.begin());
+  advance_time(1s);
+  rotate_snapshots(kSnapshotCountMax);
+}
+
 TEST_F(SnapshotTest, TenantHasAQuotaAndSeesOnlyItsOwnSnapshots) {
   take_snapshot("first");
   commit_transaction(

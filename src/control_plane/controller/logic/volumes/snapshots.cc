@@ -54,6 +54,27 @@ void check_creation(const ClusterState& state, const VolumeRecord& volume) {
   }
 }
 
+// Members learn of deletions only through heartbeats, and refuse a marker at 2 * kSnapshotCountMax
+// snapshots, which would block all later writes. So a rotation cannot continue without heartbeats.
+void check_deletions_delivered(const Context& context, const VolumeRecord& volume) {
+  constexpr std::uint32_t kCheckInterval = kSnapshotCountMax / 2;
+  const auto created_count = to_integer(volume.last_snapshot_id);
+  if (created_count < kSnapshotCountMax + kCheckInterval || created_count % kCheckInterval != 0)
+    return;
+  for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
+    const auto down_count =
+        std::ranges::count_if(volume.stripes[index].members, [&](const Member& member) {
+          return context.is_down(context.state.get_store(member.store_id));
+        });
+    if (down_count < 2) continue;
+    throw Error(
+        StatusCode::kConflict,
+        fmt::format("{} members of stripe {} of volume \"{}\" are down and may still store its "
+                    "deleted snapshots; retry when `keel node list` shows their nodes as up",
+                    down_count, index, volume.name));
+  }
+}
+
 // `snapshot_ids` must ascend.
 void check_no_reader(const ClusterState& state, VolumeId volume_id,
                      std::span<const SnapshotId> snapshot_ids) {
@@ -93,6 +114,7 @@ Transaction plan_snapshot_creation(const Context& context,
   const VolumeRecord& previous = context.get_volume(name.volume_name);
   if (is_created(context, to_string(name), *request.request_id)) return {};
   check_creation(state, previous);
+  check_deletions_delivered(context, previous);
 
   VolumeRecord volume = previous;
   volume.last_snapshot_id = get_successor(volume.last_snapshot_id);
