@@ -68,3 +68,8 @@ then still survived:
 |---|---|---|
 | `check_confirms_later_reads` | The test paused the holder before it had sent the silent replica an epoch check | `SharedClockTest.CheckThatArrivesAfterAPauseConfirmsNoLaterRead` |
 | `tail_read_waits_for_hung_disk` | The takeover could do without the hung member | `UnreadableTailTest.DiskThatHangsAfterItsPromiseDoesNotBlockATakeoverWithRestartedMembers` |
+| `handover_before_wait` | Without a timed wait, the source had finished its takeover before the handover | `AttachmentTest.HandoverBeforeEveryPromiseLeavesATakeover` |
+
+The last is among 28 more mutations that were run. Three others of them survive every scripted simulation test and 2,000
+seeds: `swap_of_a_volatile_witness`, `idle_holder_ignores_a_restore` and `salvage_creates_empty_replica`. Whether a later
+fix has made each harmless, or its test has become weaker, is not known.

@@ -420,6 +420,24 @@ TEST_F(MigrationTest, RestoreWithoutLogsKeepsASourceInStandbyThatNoRecordNames) 
   test::expect_known_issue([&] { EXPECT_EQ(code, StatusCode::kOk); });
 }
 
+// H2 reaches no member, so H1 has not been fenced when H3 gets the lease.
+TEST_F(AttachmentTest, HandoverBeforeEveryPromiseLeavesATakeover) {
+  partition(h1_.get_host(), kControllerHost);
+  for (const SimulatedNode& node : cluster_.get_nodes()) {
+    for (const HostId host : {h2_.get_host(), h3_.get_host()}) partition(host, node.get_host());
+  }
+  LeaseSession& source = start_attach(h2_);
+  wait_until([&] { return source.is_holding(); });
+  const auto get_lease = [&] { return cluster_.get_record(volume_).lease; };
+  const std::string source_name{get_lease().get_attachment_holder()};
+  LeaseSession& destination = h3_.create_session(volume_);
+  destination.request_standby(source);
+  wait_until([&] { return source.move_application(destination); });
+  start_request(destination, Operation::kWrite, kX);
+  wait_until([&] { return get_lease().get_attachment_holder() != source_name; });
+  EXPECT_TRUE(get_lease().is_takeover);
+}
+
 // H1 reaches only A, and H2 hands the lease to H3 before its own wait has ended.
 TEST_F(AttachmentTest, EarlyHandoverDoesNotSpareTheDestinationItsWait) {
   h1_.pause_with_clock();
