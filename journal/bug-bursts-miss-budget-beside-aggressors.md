@@ -1,21 +1,60 @@
 # Aggressors take bursty premium volumes above their budget
 
-Measured by the models that wrote the benchmarks. **Open, without a test;** no fix was attempted.
+Measured by the models that wrote the benchmarks. **Partly fixed.**
 
-In `bench/isolation --read-percents 30 --duration 3s`, aggressors take premium volumes with bursts of 64 requests to 1.7
-times their budget, and to 3.2 through an export. `--cases joint-bursts` doubles their p99 on a shared client core, but
-not on separate ones.
+In `bench/isolation --read-percents 30 --duration 3s --placements shared`, on steady CPUs, the worst p99 ÷ budget was 1.02 to
+2.07 beside `many-deep` and 1.35 to 1.37 beside `joint-bursts`. Through NBD it was 2.2 to 2.8 and 2.0 to 3.9.
 
-It does not show on simulated time, with real engines and three shards on the `nvme` profile. A premium volume sent bursts
-of 64 requests every 6 ms, against a budget of 1,000 µs:
+## Causes
 
-| Neighbors on its client core | p99, µs |
-|---|---|
-| None | 242 |
-| 40 standard volumes with joint bursts of 48 | 243 |
-| 6 volumes at depth 256 | 282 |
-| 6 writers of 64 KiB at depth 16 | 338 |
+1. **Each step of a burst waited for a less urgent one.** "At most one step" holds for a lone request. A burst takes dozens
+   of steps and several round trips. Bulk work got every fifth step, a lower tier every other one, and both got every gap.
+2. **The volumes of a tier share a FIFO connection.** Five standard volumes of a core put whole bursts into it, and their
+   neighbors' p99 went from 0.5 to 5.2 ms, above the budget. Nobody saw it, because the benchmark had stopped comparing
+   that tier.
+3. **The busiest premium volumes miss the budget alone:** 1.1 to 1.8 ms, and 1.2 to 2.5 through NBD. By reading, their
+   bursts have chains of partial writes to one hot block, each a read and then a write, and some have a 1 MiB request.
+   No other tenant causes that, and it remains.
 
-A simulated iteration takes a few microseconds whatever it does, so encryption, system calls and cache misses are free.
-That suggests that the miss is CPU time on the client core, and not the order of the schedulers. A test would need a
-saturated real CPU and otherwise idle neighbors, so only the benchmark shows it.
+## Fix
+
+A burst of a tier with a budget of up to 2 ms raises a priority ceiling on its client core (`qos::BurstTracker`). Less
+urgent jobs then wait, even if the core is idle: bulk ones for at most 1.5 ms, and a lower tier for at most a quarter of
+its budget. The ceiling is up for at most an eighth of the time.
+
+While three volumes of a core have a burst, each keeps only a window in flight, in which 64 requests take half of its
+budget: 13 for the standard tier, and all 64 for premium. The rest waits in its own queue, for at most 20 ms.
+
+The p99 of a whole tier in µs, alone and then beside the aggressors, one quiet run each. The second also confirms its
+reads. Runs of the same code differ by 20% and more, so only the last two rows show a clear gain.
+
+| | Before | After |
+|---|---|---|
+| Premium, `many-deep`, library | 1,090; 1,270 | 872; 1,221 |
+| The same through NBD | 1,729; 2,441 | 1,630; 1,679 |
+| Premium, `joint-bursts`, library | 1,090; 1,384 | 1,090; 1,028 |
+| Standard, `joint-bursts`, library | 528; 5,210 | 561; 2,507 |
+| The same through NBD | 881; 4,080 | 995; 2,441 |
+
+**Still open:** beside `many-deep`, premium reads through the library had 1.03 times their budget, and less than it alone.
+The ceiling does not reach the shards, where each round trip still waits for a bulk step and the device's queue. Volumes
+that burst together have 10 ms themselves, because admission books rates and not bursts.
+
+**Cost.** Bulk work can lose an eighth of a client core; the total IOPS did not fall in these runs. The performance tier's
+p99 was 560 to 725 µs with a first version of the ceiling, against 510.
+
+## Failed attempts
+
+- Deferring only the issue of other volumes' requests gained about half as much, because their replies still arrived.
+- Strict priority between tiers without idling changed nothing.
+- The window first followed the recent network time. That includes the queue of the bursts, so the window grew with each
+  burst, and was gone after three. The runs above had that version. It now follows the lowest network time.
+
+## Tests
+
+Simulated time had shown nothing, because an iteration was free. `BurstTest` charges a step for each poll. Without the
+fix, a neighbor of joint bursts has 11.6 ms instead of 3.0, and deep queues raise a premium p99 by 19% instead of 2%.
+`CoreSchedulerTest` checks the ceiling's bounds. What remains open needs real CPUs, and only the benchmark shows it.
+
+The main job had given each bursting database a client core of its own. They share two cores again, and have 897 to
+987 µs, against 684 to 717 with that easier load. `joint-bursts` compares the standard tier with its p99 alone again.

@@ -27,6 +27,13 @@ constexpr std::uint32_t kShortWindowBlockCount = 2 * kChunkBlockCount;
 // unless they have waited this long, which shows that the window is too short for the reservation.
 constexpr Duration kShortWindowDelayMax = 20ms;
 
+// While this many volumes of the core have a burst, each keeps only a window of it in flight,
+constexpr unsigned kJointBurstCountMin = 3;
+// in which a burst of this many requests takes half of the budget,
+constexpr std::uint32_t kBurstRequestCount = 64;
+// at this latency or the measured one, whichever is higher.
+constexpr Duration kBurstLatencyMin = 500us;
+
 // Pieces that have passed the submission gate and wait for credit or a view leave together after a
 // stall. With the gate's burst, this much of the caps stays within 5% of a second.
 constexpr Duration kUnsentTimeMax = 20ms;
@@ -119,6 +126,7 @@ RequestPipeline::RequestPipeline(EngineContext& context, const wire::Lease& leas
 }
 
 RequestPipeline::~RequestPipeline() {
+  end_burst();
   discard_pieces();
   while (!issued_.empty()) context_.requests.destroy(issued_.front());
 }
@@ -318,10 +326,41 @@ void RequestPipeline::record_arrivals() {
     next->is_conforming = arrival_curve_.record_request(
         count_blocks(layout, next->request), is_small(next->request), context_.core.get_time());
     if (next->is_conforming) context_.core.request_short_steps();
+    bulk_count_ += !next->is_conforming;
     if (!is_budgeted(*next)) continue;
     ++queued_budgeted_count_;
+    ++budgeted_count_;
     budgeted_arrival_time_ = context_.core.get_time();
   }
+  update_burst();
+}
+
+// A conforming request may depend on a bulk one of its volume, which the ceiling would defer.
+void RequestPipeline::update_burst() {
+  if (budgeted_count_ == 0 || bulk_count_ > 0) return end_burst();
+  if (burst_priority_ || budgeted_count_ < qos::BurstTracker::kRequestCountMin) return;
+  burst_priority_ = tier_priority_;
+  context_.core.get_bursts().start_burst(tier_priority_, context_.core.get_time());
+}
+
+void RequestPipeline::end_burst() {
+  if (const auto priority = std::exchange(burst_priority_, std::nullopt))
+    context_.core.get_bursts().end_burst(*priority, context_.core.get_time());
+}
+
+// The volumes of a tier share a connection, which is a FIFO queue. The rest of their bursts waits
+// here instead, where the requests of other volumes can pass it.
+bool RequestPipeline::has_filled_burst_window() const {
+  if (!burst_priority_ || are_writes_blocked_ ||
+      context_.core.get_bursts().get_burst_count() < kJointBurstCountMin)
+    return false;
+  const Duration budget = std::max<Duration>(qos::get_tier_budget(tier_priority_), 1us);
+  const Duration latency = std::max(kBurstLatencyMin, media_time_ + network_time_.value_or(0ns));
+  // The second term is what the reservation has in flight at a latency of a whole budget.
+  const double window = std::max({2.0 * kBurstRequestCount * latency / budget,
+                                  1.0 * settings_.reservation_iops * budget / 1s,
+                                  double{qos::BurstTracker::kRequestCountMin}});
+  return issued_request_count_ >= window;
 }
 
 void RequestPipeline::schedule_next_slice() {
@@ -331,6 +370,10 @@ void RequestPipeline::schedule_next_slice() {
   if (has_filled_windows(1) && !overtake_blocked_writes()) return;
   if (must_wait_for_network() || must_leave_room_for_small_requests()) return;
   const TimePoint now = context_.timers.get_time();
+  // Requests for a stalled stripe must not hold the window for long.
+  if (const TimePoint deadline = queued_.front().timeline.arrival_time + kShortWindowDelayMax;
+      now < deadline && has_filled_burst_window())
+    return context_.timers.schedule(submission_timer_, deadline);
   const Slice slice = get_next_slice(queued_.front());
   const TimePoint release_time =
       submission_gate_.get_release_time(slice.request_count, slice.transfer_bytes);
@@ -432,6 +475,7 @@ void RequestPipeline::on_piece_completion(Piece& piece) {
     update_backlog_limit(pending);
     if (is_budgeted(pending)) {
       const RequestTimes& times = pending.timeline.times;
+      network_time_ = std::min<Duration>(times.network, network_time_.value_or(times.network));
       overhead_us_ = std::min<Duration::rep>(
           (times.client_queue + times.network + times.shard_queue) / 1us, UINT16_MAX);
     }
@@ -491,6 +535,9 @@ void RequestPipeline::complete_request(PendingRequest& pending) {
   const Status status{pending.code};
   if (pending.allocation_map && status.is_ok())
     request.extents = pending.allocation_map->take_extents();
+  budgeted_count_ -= is_budgeted(pending);
+  bulk_count_ -= pending.timeline.has_arrived() && !pending.is_conforming;
+  update_burst();
   context_.requests.destroy(pending);
   backlog_block_count_ -= count_blocks(layout, request);
   if (--request_count_ == 0 && idle_timer_ != nullptr) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 
 #include "data_plane/client/backlog_limit.h"
 #include "data_plane/client/batching_slack.h"
@@ -72,6 +73,9 @@ class RequestPipeline final : public qos::ScheduledRequest,
   Status check_backlog(const Request& request) const;
   bool is_overloaded(const Request& request) const;
   void record_arrivals();
+  void update_burst();
+  void end_burst();
+  bool has_filled_burst_window() const;
   bool has_filled_windows(unsigned window_count) const;
   bool move_to_front(PendingRequest& pending);
   bool overtake_blocked_writes();
@@ -108,6 +112,9 @@ class RequestPipeline final : public qos::ScheduledRequest,
   std::uint32_t queued_budgeted_count_ = 0;         // Of the requests that are small and conform.
   TimePoint budgeted_arrival_time_ = kImmediately;  // Of the last such request.
   std::uint32_t overtake_count_ = 0;                // Since a large request last issued a slice.
+  std::uint32_t budgeted_count_ = 0;  // Of the incomplete requests that are small and conform.
+  std::uint32_t bulk_count_ = 0;      // Of the incomplete requests that do not conform.
+  std::optional<qos::Priority> burst_priority_;  // Set during a burst. See qos::BurstTracker.
   std::uint64_t queued_bytes_ = 0;
   std::uint64_t backlog_block_count_ = 0;  // Of all incomplete requests.
 
@@ -121,6 +128,8 @@ class RequestPipeline final : public qos::ScheduledRequest,
   BacklogLimit backlog_limit_;
   StandingQueueDetector standing_queue_;
   Duration media_time_{};  // The highest among the last completed requests.
+  // The lowest of all small conforming requests. Recent ones include the queue of the bursts.
+  std::optional<Duration> network_time_;
   BatchingSlack slack_{layout.stripe_count};
   std::uint16_t overhead_us_ = 0;  // See wire::FrameHeader::slack_us.
   CongestionWindow congestion_window_;

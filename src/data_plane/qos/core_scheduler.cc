@@ -30,12 +30,13 @@ bool CoreScheduler::run_timers(TimePoint now) {
 }
 
 bool CoreScheduler::run_jobs() {
-  if (jobs_.empty()) return false;
+  if (find_runnable_job() == jobs_.end()) return false;
   is_poll_ended_ = false;
   // The last step may start just below this bound, so a poll takes about one whole step on average.
   const Duration cost_max = get_step_scale() * kStepCost / 2;
-  for (Duration cost{}; cost < cost_max && !jobs_.empty() && !is_poll_ended_;) {
-    Job& job = select_job();
+  for (Duration cost{}; cost < cost_max && find_runnable_job() != jobs_.end() && !is_poll_ended_;) {
+    Job& selected = select_job();
+    Job& job = is_runnable(selected) ? selected : *find_runnable_job().unconst();
     const bool is_first = &job == &*jobs_.begin();
     const bool is_preempting = job.key_.priority != jobs_.rbegin()->key_.priority;
     job.unlink();
@@ -51,6 +52,20 @@ bool CoreScheduler::run_jobs() {
 bool CoreScheduler::poll(TimePoint now) {
   const bool has_run_timers = run_timers(now);
   return run_jobs() || has_run_timers;
+}
+
+TimePoint CoreScheduler::get_next_deadline() const {
+  if (find_runnable_job() != jobs_.end()) return kImmediately;
+  return std::min(timers_.get_next_deadline(),
+                  jobs_.empty() ? kNever : bursts_.get_release_time(jobs_.begin()->key_.priority));
+}
+
+CoreScheduler::JobSet::const_iterator CoreScheduler::find_runnable_job() const {
+  if (jobs_.empty() || is_runnable(*jobs_.begin())) return jobs_.begin();
+  const auto job = jobs_.lower_bound(
+      Priority::kLowestTier,
+      [](const Job& other, Priority priority) { return other.key_.priority < priority; });
+  return job != jobs_.end() && is_runnable(*job) ? job : jobs_.end();
 }
 
 // On a nearly saturated core, the tightest tier would take all the time with unbatched requests. So

@@ -6,6 +6,7 @@
 
 #include "common/base/timer_queue.h"
 #include "common/io/poller.h"
+#include "data_plane/qos/burst_tracker.h"
 #include "data_plane/qos/priority.h"
 
 namespace keel::qos {
@@ -45,6 +46,7 @@ class CoreScheduler final : public io::Poller {
   static constexpr Duration kBatchDelay = 200us;
 
   TimerQueue& get_timers() { return timers_; }
+  BurstTracker& get_bursts() { return bursts_; }
   TimePoint get_time() const { return timers_.get_time(); }
   // Returns the total time for which the core was descheduled while jobs were waiting.
   Duration get_stall_time() const { return stall_time_; }
@@ -67,19 +69,25 @@ class CoreScheduler final : public io::Poller {
   bool run_jobs();
 
   bool poll(TimePoint now) override;
-  TimePoint get_next_deadline() const override {
-    return jobs_.empty() ? timers_.get_next_deadline() : kImmediately;
-  }
+  TimePoint get_next_deadline() const override;
 
  private:
+  using JobSet = boost::intrusive::multiset<Job, boost::intrusive::constant_time_size<false>>;
+
   static constexpr Duration kShortStepsDuration = 500ms;
   static constexpr unsigned kLongStepScale = 4;
 
+  bool is_runnable(const Job& job) const {
+    return bursts_.get_release_time(job.key_.priority) <= get_time();
+  }
+  // Returns the first job that the priority ceiling allows, or jobs_.end().
+  JobSet::const_iterator find_runnable_job() const;
   Job& select_job();
   Job& find_earliest_job(bool includes_bulk);
 
   TimerQueue timers_;
-  boost::intrusive::multiset<Job, boost::intrusive::constant_time_size<false>> jobs_;
+  JobSet jobs_;
+  BurstTracker bursts_;
   // The cost of the steps that have gone ahead of a less urgent job since one last had a turn, and
   // since the job with the earliest deadline last had one.
   Duration tier_preemption_cost_{};

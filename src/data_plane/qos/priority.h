@@ -15,6 +15,10 @@ constexpr Priority get_tier_priority(Duration p99_budget) {
   return static_cast<Priority>(std::min<Duration::rep>(p99_budget / 1us, UINT16_MAX - 1));
 }
 
+constexpr Duration get_tier_budget(Priority priority) {
+  return static_cast<Duration::rep>(priority) * 1us;
+}
+
 // The most urgent priority among recent requests. Less urgent ones replace it after `lifetime`.
 class RecentPriority {
  public:

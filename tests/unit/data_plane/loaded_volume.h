@@ -16,6 +16,7 @@ struct Load {
   int depth = 0;         // this many requests in a closed loop, which must not get kBusy.
   double read_share = 0;
   std::uint64_t request_bytes = kBlockBytes;
+  std::optional<std::uint32_t> stripe_index;  // If set, all requests go to this stripe.
 };
 
 struct LoadedVolumeOptions {
@@ -90,8 +91,12 @@ class LoadedVolume final : private client::VolumeObserver, private io::Poller {
       }
       const std::uint64_t index =
           random_.draw_below(options_.working_set_bytes / load_.request_bytes);
+      std::uint64_t offset = index * load_.request_bytes;
+      if (load_.stripe_index)
+        offset = offset - offset / kChunkBytes % 3 * kChunkBytes +
+                 std::uint64_t{*load_.stripe_index} * kChunkBytes;
       submit_request(random_.draw_chance(load_.read_share) ? Operation::kRead : Operation::kWrite,
-                     index * load_.request_bytes, load_.request_bytes);
+                     offset, load_.request_bytes);
     }
     return has_work;
   }

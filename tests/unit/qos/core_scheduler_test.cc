@@ -79,6 +79,39 @@ TEST_F(CoreSchedulerTest, SchedulingAgainOnlyMakesAJobMoreUrgent) {
   EXPECT_EQ(run_polls(3), "js");
 }
 
+TEST_F(CoreSchedulerTest, BurstDefersLessUrgentJobsUntilItEnds) {
+  scheduler_.get_bursts().start_burst(kPremium, scheduler_.get_time());
+  start_job('b', Priority::kBulk);
+  start_job('s', kStandard);
+  start_job('u', Priority::kLowestTier);
+  start_job('p', kPremium);
+  EXPECT_EQ(run_polls(10), "pu");
+  scheduler_.get_bursts().end_burst(kPremium, scheduler_.get_time());
+  EXPECT_EQ(run_polls(2), "sb");
+}
+
+TEST_F(CoreSchedulerTest, BurstDefersALowerTierForAQuarterOfItsBudget) {
+  scheduler_.get_bursts().start_burst(kPremium, scheduler_.get_time());
+  start_job('b', Priority::kBulk);
+  start_job('f', get_tier_priority(2ms));
+  EXPECT_EQ(scheduler_.get_next_deadline(), TimePoint{500us});
+  EXPECT_EQ(run_polls(24), "");
+  EXPECT_EQ(run_polls(1), "f");
+  EXPECT_EQ(scheduler_.get_next_deadline(), TimePoint{BurstTracker::kCeilingDurationMax});
+  EXPECT_EQ(run_polls(50), "b");
+}
+
+TEST_F(CoreSchedulerTest, EndlessBurstsDeferBulkJobsForAnEighthOfTheTime) {
+  start_job('b', Priority::kBulk, {}, /*is_endless=*/true);
+  std::size_t step_count = 0;
+  for (int index = 0; index < 1000; ++index) {
+    scheduler_.get_bursts().start_burst(kPremium, scheduler_.get_time());
+    step_count += run_polls(50).size();
+    scheduler_.get_bursts().end_burst(kPremium, scheduler_.get_time());
+  }
+  EXPECT_NEAR(step_count, 50'000 * 7.0 / 8, 500);
+}
+
 TEST_F(CoreSchedulerTest, NoJobFollowsInputWithinAPoll) {
   Job input{[this] {
     scheduler_.end_poll();
