@@ -32,6 +32,9 @@ void StripeGroup::set_grant(const wire::StripeGrant& grant) {
   if (grant.membership_version > grant_.membership_version) {
     // The requested swap was conditional on the old version, so its outcome is now definite.
     is_swap_requested_ = false;
+    // Only an answer confirms a read under the new membership, so waiting reads must ask again.
+    for (const auto& link : links_)
+      if (link) link->checked_read_count = link->confirmed_read_count = 0;
     // The links change slots, so the replies of a joint view must not count any more.
     if (pair_.is_joint) propose_view(make_pair(pair_.excluded_slot));
   }
