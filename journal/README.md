@@ -160,6 +160,7 @@ Each entry is named after the first script or test that showed its bug.
 - [The audit log lost changes, and the restore did not notice](bug-audit-log-rotation-revives-token.md)
 - [The benchmark reported cap misses that did not happen](bug-bench-reports-false-cap-miss.md)
 - [Block status requests delayed their neighbors](bug-block-status-stalls-agent-core.md)
+- [Windows against a link's queue cut two reservations](bug-bulk-tenants-starve-recovery.md)
 - [Aggressors take bursty premium volumes above their budget](bug-bursts-miss-budget-beside-aggressors.md)
 - [A standby accepted requests](bug-cancelled-migration-stale-write.md)
 - [Concurrent tenant updates undid each other](bug-concurrent-tenant-updates-undo-each-other.md)
@@ -174,6 +175,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A lease was mistaken for an attachment](bug-delete-attached-volume-during-repair.md)
 - [A deletion dropped the I/O that was still queued](bug-delete-drops-queued-usage.md)
 - [A restart disconnected a stopped guest](bug-destination-restart-hangs-guest.md)
+- [A detach just after a restore fenced a migration's destination](bug-detach-after-restore-fences-destination.md)
 - [A detach closed an idle connection while another still wrote](bug-detach-closes-idle-connection-early.md)
 - [A disconnected client wrote into a later attachment](bug-disconnected-client-writes-into-later-attachment.md)
 - [Drains, removals and the formatting of a quarantined store ignored orphans](bug-drain-and-remove-discard-orphans.md)
@@ -237,6 +239,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A tighter tier starved the others on a client core](bug-premium-volumes-starve-lower-tier.md)
 - [One QEMU could stall or crash the agent](bug-qemu-stalls-or-crashes-agent.md)
 - [Reads that never complete, and two clocks that stop together](bug-reads-never-complete-on-slow-network.md)
+- [Reads waited for a sync that a full replica refused](bug-reads-stall-with-full-replica-and-no-witness.md)
 - [A very slow device was never emptied](bug-rebalancer-ignores-very-slow-device.md)
 - [A resync exceeded the recovery limit](bug-recovery-exceeds-limit.md)
 - [A refused deletion had deleted snapshots](bug-refused-delete-removes-snapshots.md)
@@ -267,6 +270,7 @@ Each entry is named after the first script or test that showed its bug.
 - [After the loss of etcd, nodes formatted missing stores](bug-restore-formats-missing-store.md)
 - [A restore turned an interim reservation into an override](bug-restore-makes-interim-reservation-permanent.md)
 - [A restore did not notice that its logs ended early](bug-restore-misses-end-of-logs.md)
+- [A restore replays the log of an earlier cluster](bug-restore-replays-log-of-previous-cluster.md)
 - [A claim reverted rates that the backup had](bug-restore-reverts-rates-in-backup.md)
 - [A sync skipped the blocks of a page that its target could not read](bug-resync-skips-blocks-after-read-error.md)
 - [A disk that returned after a restore took its node down](bug-returning-disk-takes-node-down-after-restore.md)
@@ -283,6 +287,7 @@ Each entry is named after the first script or test that showed its bug.
 - [An attached snapshot kept the caps from its attach](bug-snapshot-export-ignores-lowered-cap.md)
 - [A snapshot lacked a dead client's writes](bug-snapshot-misses-dead-client-writes.md)
 - [An attached snapshot could not fail over without a controller](bug-snapshot-reader-waits-for-controller.md)
+- [A snapshot rotation without heartbeats stopped a volume](bug-snapshot-rotation-hangs-volume-without-heartbeats.md)
 - [Rotating snapshots kept the scrubber from finishing](bug-snapshot-rotation-stalls-scrubber.md)
 - [The controller accepted any sequence for a snapshot](bug-snapshot-sequence-of-later-lease.md)
 - [The roles of a live migration were lost or reversed](bug-source-loses-role.md)

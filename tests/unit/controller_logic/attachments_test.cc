@@ -1,5 +1,6 @@
 #include "control_plane/controller/logic/leases/attachments.h"
 
+#include "control_plane/controller/logic/leases/leases.h"
 #include "unit/controller_logic/planner_fixture.h"
 
 namespace keel::controller {
@@ -85,6 +86,23 @@ TEST_F(AttachmentsTest, ImpliedHostIsNotFencedFromAnAttachmentWithoutAHolderName
   EXPECT_ERROR(plan_attach(context, request), kPermissionDenied, "keel volume assign");
   request.expected_volume_id.reset();
   EXPECT_ERROR(plan_attach(context, request), kNotFound, "does not exist");
+}
+
+TEST_F(AttachmentsTest, RestoredStandbyGetsTheLeaseOfASourceThatWasReleasedBeforeItsReport) {
+  const wire::Lease source = attach_volume(api::AttachRequest{"a", "agent@source/1"});
+  const wire::Lease standby = attach_standby();
+  VolumeRecord volume = state.get_volume("a");
+  end_lease(volume, /*is_releasable=*/false);
+  restore_attachment(volume, source.lease_epoch);
+  ASSERT_TRUE(commit_transaction({state.make_write(volume)}));
+  release_host("source");
+
+  // A holder may have writes in flight, so only a report from standby counts.
+  EXPECT_TRUE(send_report(make_report(standby, 1)).is_fenced);
+  EXPECT_FALSE(send_report(make_standby_report(standby, /*has_requests=*/true)).is_fenced);
+  EXPECT_EQ(get_lease().holder, "agent@destination/1");
+  EXPECT_TRUE(get_lease().is_takeover);
+  EXPECT_TRUE(send_report(make_report(source, 1)).is_fenced);
 }
 
 TEST_F(AttachmentsTest, StandbyNeedsAHolderAndGetsNoUsableGrant) {

@@ -26,6 +26,8 @@ void confirm_standby(VolumeRecord& volume, const std::string& holder) {
   const wire::StandbyInfo standby =
       std::exchange(volume.lease.restored_standby, std::nullopt).value();
   volume.lease.standby = {holder, standby.attach_epoch, standby.is_source};
+  // The holder has detached or been released since the restore.
+  if (volume.lease.has_attachment_ended) end_attachment(volume, !volume.lease.is_takeover);
 }
 
 void check_attach_conditions(const VolumeRecord& volume, const api::AttachRequest& request) {
@@ -138,7 +140,7 @@ std::optional<wire::StandbyInfo> get_standby_info(const LeaseRecord& lease) {
 
 bool confirms_restored_standby(const LeaseRecord& lease, const wire::LeaseReport& report) {
   return is_restored_standby(lease, report.attach_epoch) && report.suspension &&
-         report.suspension->is_standby && !lease.has_attachment_ended;
+         report.suspension->is_standby;
 }
 
 std::optional<std::string_view> get_source_holder(const LeaseRecord& lease) {
@@ -149,7 +151,7 @@ std::optional<std::string_view> get_source_holder(const LeaseRecord& lease) {
 
 void start_attachment(VolumeRecord& volume, const api::AttachRequest& request) {
   LeaseRecord& lease = volume.lease;
-  if (is_restored_standby(lease, request.expected_lease_epoch) && !lease.has_attachment_ended)
+  if (is_restored_standby(lease, request.expected_lease_epoch))
     confirm_standby(volume, request.holder);
   check_attach_conditions(volume, request);
   if (request.is_standby) return set_standby(volume, request.holder, /*is_source=*/false);
@@ -195,6 +197,7 @@ void restore_attachment(VolumeRecord& volume, LeaseEpoch attach_epoch) {
   lease.restored_standby = get_standby_info(lease);
   lease.standby.reset();
   if (attach_epoch != lease.attach_epoch) adopt_attachment(volume, attach_epoch);
+  if (lease.has_attachment_ended) lease.restored_standby.reset();
   if (!lease.replay) return;
   const auto is_detached = [&](LeaseEpoch epoch) {
     return std::ranges::count(lease.replay->detached_epochs, epoch) > 0;

@@ -25,7 +25,7 @@ void apply_attachments(const LoggedVolumeRecord& logged, VolumeRecord& volume) {
   lease.has_attachment_ended = logged.has_attachment_ended || volume.is_predecessor();
   lease.former_holder = logged.holder;
   lease.standby.reset();
-  lease.restored_standby = logged.standby;
+  lease.restored_standby = lease.has_attachment_ended ? std::nullopt : logged.standby;
   if (logged.standby) lease.epoch_floor = std::max(lease.epoch_floor, logged.standby->attach_epoch);
 }
 

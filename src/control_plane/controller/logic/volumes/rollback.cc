@@ -148,6 +148,7 @@ VolumeRecord split_lineage(VolumeRecord& volume, VolumeId successor_id,
                     .is_predecessor = true,
                     .base_ranges = volume.lineage.value_or(LineageRecord{}).base_ranges};
   volume.lease.has_attachment_ended = true;
+  volume.lease.restored_standby.reset();
   return successor;
 }
 

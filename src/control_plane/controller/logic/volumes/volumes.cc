@@ -222,6 +222,7 @@ Transaction plan_delete(const Context& context, VolumeId volume_id, bool deletes
   if (count_snapshots(state, *volume) > 0 && !volume->is_deleting) {
     VolumeRecord marked = *volume;
     marked.is_deleting = marked.lease.has_attachment_ended = true;
+    marked.lease.restored_standby.reset();
     return {state.make_write(std::move(marked))};
   }
   const VolumeRecord& oldest = *state.list_lineage(*volume).front();
