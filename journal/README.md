@@ -153,6 +153,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A reconnection during a migration lost the dirty log](bug-agent-restart-loses-dirty-log.md)
 - [A restart unbooked raised reservations](bug-agent-restart-unbooks-reservations.md)
 - [The agent had no socket for 180 s](bug-agent-without-socket.md)
+- [A read that was answered during a swap still waited after it](bug-answered-read-waits-after-swap.md)
 - [Shards split their file system wrongly, and only once](bug-appended-shard-overbooks-file-system.md)
 - [An attach delayed the agent's stop by 60 s](bug-attach-delays-agent-stop.md)
 - [An attach returned the export of a renamed volume](bug-attach-returns-renamed-volume.md)
@@ -203,6 +204,7 @@ Each entry is named after the first script or test that showed its bug.
 - [Writes waited without limit for a full witness](bug-full-witness-blocks-writes.md)
 - [Admission sold more than a core serves within the budgets](bug-fully-booked-cluster-misses-budget.md)
 - [A stuck request made a handover block the guest](bug-handover-waits-for-stuck-request.md)
+- [A hidden former client cannot attach again](bug-hidden-client-cannot-attach-again.md)
 - [Overlapping requests stalled a client core](bug-hot-block-stalls-agent-core.md)
 - [One hung controller got a healthy destination fenced](bug-hung-controller-fences-destination.md)
 - [A node's record was taken for the health of its stores](bug-hung-disk-counts-as-healthy.md)
