@@ -18,7 +18,7 @@ A count of the link's bytes by message type showed three causes.
 | Cause | Fix |
 |---|---|
 | The recovery budget counts a shard's IOPS and ignores the link, so 8 MiB entered the queue | `PullPacer` has a [`StartupWindow`](bug-imports-fill-link-at-start.md) that starts at two blocks, and cuts each pull to half of it |
-| After 4 ms of silence, each ping came with a probe of 4 KiB, which the shard echoed. In the first second, probes were 10.8 MB of the link's 14 | That probe has no padding. Only the echo of a padded one allows datagrams |
+| After 4 ms of silence, each ping came with a probe of 4 KiB, which the shard echoed. In the first second, probes were 10.8 MB of the link's 14 | That probe has no padding [at first](bug-throttled-node-stalls-requests.md). Only the echo of a padded one allows datagrams |
 | All clients sent their padded probe as soon as they had reconnected | It follows up to 1 s later |
 
 | Attempt that failed | Why |

@@ -15,7 +15,7 @@ script's longest write takes 0.26 s, of which 0.2 s is the stall before the cut.
 
 Probes every 10 ms were not built, because 500 stalled clients would take half of a shard's core.
 
-**Cost.** A stalled stream has 25 probes a second. They [no longer have padding](bug-returning-node-under-load.md). While a
+**Cost.** A stalled stream has 25 probes a second. They [have padding](bug-throttled-node-stalls-requests.md). While a
 shard echoes, requests above a reservation still wait for TCP's retransmission, for up to 1 s.
 
 **Tests.** `HealthEstimatorTest.ShardThatIsCutOffDuringAStallOfItsStreamIsSilentSoon` and

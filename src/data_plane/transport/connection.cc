@@ -278,7 +278,7 @@ Duration Connection::send_stream() {
   const TimePoint now = scheduler_.get_time();
   if (route_ && !is_shard() && !may_send_datagrams_ && now >= next_probe_time_) {
     next_probe_time_ = now + kProbeInterval;
-    route_->send_padded_probe();
+    send_padded_probe();
   }
   // Repeated datagrams come first, so the end of the due frames is counted from the end.
   const bool has_due_frames = batch_.due_bytes > 0;

@@ -63,6 +63,8 @@ class Connection : private io::SocketObserver, private DatagramPort::Receiver {
   // The shard's echo does not wait for a segment that the stream has lost. This probe has no
   // padding, because every connection behind a queue adds some to that queue.
   void send_probe() const { route_->send({.kind = wire::DatagramKind::kProbe}); }
+  // Its echo also shows that the path carries a block in each direction.
+  void send_padded_probe() const { route_->send_padded_probe(); }
   bool has_unread_datagrams() const { return route_ && route_->get_port().has_unread_input(); }
 
   // In on_frame: returns an upper bound on how long the frame has waited in the TCP socket.

@@ -251,11 +251,19 @@ void ShardConnection::check_silence() {
     }
     if (ping != Ping::kProbe)
       send_ping(ping == Ping::kDatagram ? qos::Priority::kHighest : qos::Priority::kBulk);
-    if (ping == Ping::kStreamAndProbe || ping == Ping::kProbe) send_probe();
+    if (ping == Ping::kStreamAndProbe || ping == Ping::kProbe) send_silence_probe(now);
   }
   if (estimator_.has_timed_out()) return disconnect();
   update_timers();
   notify_channels();
+}
+
+// A link that drops most data still passes probes without padding, whose echoes would excuse each
+// silence of its stream. A queue that delays many shards raises the timeout, so it gets no padding.
+void ShardConnection::send_silence_probe(TimePoint now) {
+  const Duration padding_delay = pool_.get_network_estimate().get_failure_timeout() / 2;
+  if (timed_frame_time_ <= now - padding_delay) return send_padded_probe();
+  send_probe();
 }
 
 void ShardConnection::send_ping(qos::Priority priority) {

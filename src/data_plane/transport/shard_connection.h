@@ -64,6 +64,7 @@ class ShardConnection final : public Connection {
   void finish_round_trip(const wire::FrameHeader& reply);
   void connect();
   void check_silence();
+  void send_silence_probe(TimePoint now);
   void send_ping(qos::Priority priority = qos::Priority::kBulk);
   void update_timers();
   void notify_channels();

@@ -19,6 +19,10 @@ void SimulatedConnection::send_segment(int receiver_index, SegmentKind kind,
                                        std::size_t byte_count) {
   std::deque<Segment>& segments = ends[receiver_index].segments;
   TimePoint time = network.occupy_link(byte_count) + network.options_.latency.draw(network.random_);
+  if (network.is_throttled(ends[0].host, ends[1].host, byte_count)) {
+    if (!segments.empty()) time = std::max(time, segments.back().arrival_time);
+    time += ThrottledLink::kRetransmissionTimeout;
+  }
   if (!segments.empty() && segments.back().arrival_time >= time) {
     time = segments.back().arrival_time;
   } else {

@@ -37,6 +37,11 @@ void SimulatedDatagramSocket::send(const Endpoint& destination, Bytes header, By
   ++network.datagram_count_;
   const TimePoint send_time = network.occupy_link(header.size() + payload.size());
   if (network.random_.draw_chance(options.datagram_loss_probability)) return;
+  if (options.throttled_link && options.throttled_link->drops_large_datagrams &&
+      network.is_throttled(interface_.host_, SimulatedNetwork::get_host(destination),
+                           header.size() + payload.size())) {
+    return;
+  }
   const auto datagram =
       std::make_shared<Datagram>(Datagram{{header.begin(), header.end()}, endpoint_});
   datagram->bytes.insert(datagram->bytes.end(), payload.begin(), payload.end());

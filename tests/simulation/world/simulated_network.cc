@@ -80,6 +80,13 @@ TimePoint SimulatedNetwork::occupy_link(std::size_t byte_count) {
   return link_free_time_;
 }
 
+bool SimulatedNetwork::is_throttled(HostId source, HostId destination,
+                                    std::size_t byte_count) const {
+  const std::optional<ThrottledLink>& link = options_.throttled_link;
+  return link && (link->host == source || link->host == destination) &&
+         byte_count > ThrottledLink::kPacketBytesMax;
+}
+
 void SimulatedNetwork::resume_deliveries() {
   for (const auto& connection : connections_) {
     for (int end_index = 0; end_index < 2; ++end_index) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <utility>
 #include <vector>
@@ -13,6 +14,16 @@
 namespace keel::simulation {
 
 enum class HostId : std::uint32_t {};
+
+// The link of a host that drops most large packets, as a rate limiter does.
+struct ThrottledLink {
+  static constexpr std::size_t kPacketBytesMax = 1500;  // Packets up to this size pass at once.
+  // A larger segment arrives this long after its predecessor.
+  static constexpr Duration kRetransmissionTimeout = 200ms;
+
+  HostId host{};
+  bool drops_large_datagrams = true;
+};
 
 struct NetworkOptions {
   LatencyModel latency;  // One way.
@@ -26,6 +37,7 @@ struct NetworkOptions {
   std::uint64_t link_bytes_per_second = 0;
   double datagram_loss_probability = 0;
   double datagram_replay_probability = 0;  // A copy arrives up to 5 s later.
+  std::optional<ThrottledLink> throttled_link{};
 };
 
 class NetworkInterface;
@@ -68,6 +80,7 @@ class SimulatedNetwork {
   friend struct SimulatedConnection;
 
   void resume_deliveries();
+  bool is_throttled(HostId source, HostId destination, std::size_t byte_count) const;
   // Returns when the link has carried `byte_count` bytes that are sent now.
   TimePoint occupy_link(std::size_t byte_count);
 
