@@ -119,15 +119,19 @@ class DevCluster:
         node, = [node for node in self.query_json("node", "list") if node["name"] == node_name]
         return sum(store["heartbeat"]["statistics"][counter_name] for store in node["stores"])
 
-    def list_attachments(self):
+    def call_agent(self, method, path, body=""):
+        """Returns the HTTP status and the decoded response."""
         with socket.socket(socket.AF_UNIX) as connection:
             connection.connect(tomllib.loads(self.config_path.read_text())["agent_socket"])
-            token = (self.directory / "agent/host.token").read_bytes().strip()
-            connection.sendall(
-                b"GET /v1/attachments HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n" % token)
+            token = (self.directory / "agent/host.token").read_text().strip()
+            connection.sendall(f"{method} {path} HTTP/1.0\r\nAuthorization: Bearer {token}\r\n"
+                               f"Content-Length: {len(body)}\r\n\r\n{body}".encode())
             response = http.client.HTTPResponse(connection)
             response.begin()
-            return json.load(response)
+            return response.status, json.load(response)
+
+    def list_attachments(self):
+        return self.call_agent("GET", "/v1/attachments")[1]
 
     def get_failover_count(self):
         """Returns the sum over the agent's attachments."""

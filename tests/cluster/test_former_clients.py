@@ -1,5 +1,7 @@
 """A client whose attachment has ended does not get the next one by reconnecting."""
 
+import json
+import os
 import subprocess
 import sys
 
@@ -109,6 +111,17 @@ def test_interrupted_attach_does_not_revive_a_fenced_export(cluster, run_on_seco
     cluster.run_keel("volume", command, "data")
     assert not key_path.exists()
     assert ("holder" in cluster.query_json("volume", "show", "data")) == (command == "attach")
+
+
+def test_agent_needs_no_access_to_the_callers_ancestors(cluster):
+    """The packaged agent cannot see them, so the request's list alone must decide."""
+    disk = create_filled_volume(cluster)
+    cluster.detach_volume("data")
+    for process_ids, is_accepted in ([], False), ([os.getpid()], True):
+        body = json.dumps({"volume_name": "data", "caller_process_ids": process_ids})
+        assert (cluster.call_agent("POST", "/v1/attach", body)[0] == 200) == is_accepted
+    disk.connect(cluster.attach_volume("data"))
+    disk.verify_volume()
 
 
 def test_disconnected_client_may_run_the_attach_itself(cluster):

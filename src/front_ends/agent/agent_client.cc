@@ -1,7 +1,6 @@
 #include "front_ends/agent/agent_client.h"
 
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -10,6 +9,7 @@
 #include "control_plane/api/snapshot.h"
 #include "control_plane/api/volume.h"
 #include "control_plane/http/client_connection.h"
+#include "front_ends/agent/client_process.h"
 #include "front_ends/agent/control_routes.h"
 #include "keel/status.h"
 
@@ -104,7 +104,7 @@ AttachmentInfo AgentClient::attach_volume(const std::string& volume_name,
   body["force"] = options.is_forced;
   body["standby"] = options.is_standby;
   body["allow_reconnect"] = options.allows_reconnect;
-  body["caller_process_id"] = getpid();
+  body["caller_process_ids"] = list_ancestor_ids();
   body["vhost"] = options.protocol == Protocol::kVhost;
   return call_agent(kAttachRoute, body);
 }

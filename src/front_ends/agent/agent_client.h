@@ -42,7 +42,9 @@ struct AttachOptions {
   bool is_standby = false;
   // Otherwise the attach fails while a client of an earlier attachment could reconnect.
   bool allows_reconnect = false;
-  int caller_process_id = 0;  // AgentClient sets it. The caller and its ancestors may reconnect.
+  // The caller and its ancestors may reconnect. AgentClient sets it, since the service cannot see
+  // the parents of other users' processes.
+  std::vector<int> caller_process_ids{};
 };
 
 void to_json(nlohmann::json& json, const AttachmentInfo& info);

@@ -422,7 +422,7 @@ void AttachmentManager::check_former_clients(const VolumeName& volume_name, Volu
     }
   }
   for (const ClientProcess& process : processes) {
-    if (process.has_descendant(options.caller_process_id)) continue;
+    if (std::ranges::count(options.caller_process_ids, process.process_id) > 0) continue;
     const std::string client = process.process_id == 0
                                    ? "a process outside the agent's PID namespace"
                                    : fmt::format("process {}", process.process_id);

@@ -77,10 +77,12 @@ bool ClientProcess::is_running() const {
   return status && status->start_time == start_time;
 }
 
-bool ClientProcess::has_descendant(pid_t descendant_id) const {
-  while (descendant_id > 0 && descendant_id != process_id)
-    descendant_id = read_process_status(descendant_id).value_or(ProcessStatus{}).parent_id;
-  return process_id != 0 && descendant_id == process_id;
+std::vector<pid_t> list_ancestor_ids() {
+  std::vector<pid_t> ids;
+  for (pid_t id = getpid(); id > 0;
+       id = read_process_status(id).value_or(ProcessStatus{}).parent_id)
+    ids.push_back(id);
+  return ids;
 }
 
 // It only inspects descriptors, so it does no harm if another thread closes or reuses one.

@@ -18,9 +18,10 @@ struct ClientProcess {
   bool operator==(const ClientProcess&) const = default;
 
   bool is_running() const;
-  // Returns whether it is the process `descendant_id`, or one of its ancestors.
-  bool has_descendant(pid_t descendant_id) const;
 };
+
+// Returns the identifiers of this process and of its ancestors, up to the first hidden one.
+std::vector<pid_t> list_ancestor_ids();
 
 // Returns the other processes that are connected to this one, by the path of the Unix socket.
 std::map<std::filesystem::path, std::vector<ClientProcess>> list_client_processes();

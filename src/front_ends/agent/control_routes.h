@@ -9,7 +9,7 @@
 namespace keel::agent {
 
 // POST {"volume_name": text, "force": boolean, "vhost": boolean, "standby": boolean,
-// "allow_reconnect": boolean, "caller_process_id": number} returns an AttachmentInfo.
+// "allow_reconnect": boolean, "caller_process_ids": [number]} returns an AttachmentInfo.
 inline constexpr const char* kAttachRoute = "/v1/attach";
 // POST {"volume_name": text, "force": boolean} returns {}.
 inline constexpr const char* kDetachRoute = "/v1/detach";
