@@ -273,7 +273,7 @@ class FullStaleReplicaTest : public testing::Test {
       EXPECT_TRUE(is_filled({&read.bytes[index * kBlockBytes], kBlockBytes}, fills[index]))
           << index;
   }
-  const wire::StripeReport& get_report() { return client_->get_volume().get_report().stripes[0]; }
+  wire::StripeReport get_report() { return client_->get_volume().get_report().stripes[0]; }
 
   TestCluster cluster_;
   std::optional<TestClient> client_;
