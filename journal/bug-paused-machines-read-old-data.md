@@ -43,9 +43,23 @@ Doing that for conforming reads too lengthened their waits on slow shards.
 | | kIOPS per storage core | 94 | 75 |
 | | Longest request with a kill, ms | 6.5 | 22.9 |
 
-The default capacity keeps its budgets and reservations. The databases of the main job, which book over twice that, **miss theirs**: the
-other two runs had 1,171 and 7,832 µs, against 717 and 8,847 before. No profile has shown whether the shards or the client cores limit
-them, and the one long request around the kill is unexplained.
+The default capacity keeps its budgets and reservations. The one long request around the kill is unexplained.
+
+**The 2,277 µs did not repeat.** One binary with [four variants](experiments/epoch-check-variants.patch) ran the databases three times each,
+with the two phases of 70% reads only, of 4 s. The guest's CPUs waited 1 to 9 s in each round. The p99 is the worse of reads and writes beside the
+aggressors.
+
+| Variant | Worst p99, µs | kIOPS per storage core |
+|---|---|---|
+| No checks, which is unsafe | 717, 766, 1,122 | 101, 111, 119 |
+| As described above (kept) | 831, 831, 774 | 99, 99, 112 |
+| Writes confirm too, and deep bulk queues send no checks | 840, 741, 692 | 97, 105, 113 |
+| A conforming burst also has only two checks in flight | 823, 831, 815 | 105, 115, 112 |
+
+So the checks cost about 6% of the throughput and 60 to 110 µs, within the budget. The other variants' gains are within the spread. The first
+figure probably came from the host: its generator was 204 µs late at the p99, against 35 to 48 here. But it was of an earlier state of the
+change, and its phase of 30% reads was not repeated. With `--default-capacity`, which admits no aggressor, the last variant had 709, 1,335
+and 635 µs; the second run had a stall of 5.9 ms.
 
 `SlowShardWaitTest.VolumeWithinItsReservationWaitsBriefly` now waits 58 ms against its limit of 50, and is an expected failure. It had passed by
 chance: at nine rates within 2.5% of its own, the longest wait was 42 to 94 ms with the checks turned off, and 36 to 64 ms with them.
