@@ -302,6 +302,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A takeover waits for one absent node although nothing has restarted](bug-takeover-waits-for-new-member.md)
 - [A lost TCP packet delays a failover to 0.85 s](bug-tcp-stall-delays-failover.md)
 - [One tenant's updates starved the rebuilds](bug-tenant-updates-starve-rebuild.md)
+- [One node with a throttled link stalls requests for over 10 s](bug-throttled-node-stalls-requests.md)
 - [A read error was taken for the loss of blocks](bug-transient-read-error-discards-map.md)
 - [Background work that no volume is charged for](bug-uncharged-background-work.md)
 - [An upgraded cluster kept host tokens that attached every volume](bug-unlimited-host-tokens-after-upgrade.md)

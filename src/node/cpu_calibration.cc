@@ -6,6 +6,7 @@
 #include <deque>
 #include <random>
 
+#include "common/base/thread_time.h"
 #include "data_plane/client/engine.h"
 #include "data_plane/media/ram_device.h"
 #include "data_plane/shard/shard.h"
@@ -22,12 +23,6 @@ constexpr unsigned kRoundCount = 25;
 constexpr std::uint64_t kVolumeChunkCount = 16;
 constexpr std::uint64_t kStoreBytes = std::uint64_t{32} << 20;
 constexpr Duration kTimeout = 60s;
-
-Duration get_thread_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * 1s + time.tv_nsec * 1ns;
-}
 
 // Holds all three members of each stripe.
 class ScratchShard {

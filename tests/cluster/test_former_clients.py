@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -29,6 +30,12 @@ def start_client(cluster, start_process):
                    "the agent has accepted the connection")
         return client
     return start
+
+
+def wait_until_recorded(cluster, client):
+    wait_until(lambda: any(f'"process_id":{client.pid},' in path.read_text()
+                           for path in cluster.directory.glob("agent/**/connected-clients")),
+               "the agent has recorded the client")
 
 
 def check_attach_is_refused(cluster, client, *flags):
@@ -135,9 +142,7 @@ def test_attach_is_refused_for_a_client_that_has_yet_to_reconnect(
         cluster, start_client, run_on_second_host):
     cluster.create_volume("data", "1MiB")
     client = start_client()
-    wait_until(lambda: any(f'"process_id":{client.pid},' in path.read_text()
-                           for path in cluster.directory.glob("agent/**/connected-clients")),
-               "the agent has recorded the client")
+    wait_until_recorded(cluster, client)
     cluster.run_dev("kill", "agent")
     run_on_second_host("volume", "attach", "data", "--force")
     cluster.run_dev("start", "agent")
@@ -146,3 +151,19 @@ def test_attach_is_refused_for_a_client_that_has_yet_to_reconnect(
     client.kill()
     client.wait()
     cluster.attach_volume("data", "--force")
+
+
+def test_clients_are_recorded_while_a_standby_waits_for_a_controller(
+        cluster, start_process, run_on_second_host):
+    for name in "data", "migrating":
+        cluster.create_volume(name, "1MiB")
+    path = cluster.attach_volume("data").rpartition("=")[2]
+    run_on_second_host("volume", "attach", "migrating")
+    cluster.attach_volume("migrating", "--standby")
+    cluster.run_dev("pause", "controller-0")
+    start_time = time.monotonic()
+    for _ in range(8):
+        wait_until_recorded(cluster, start_process(sys.executable, "-c", CLIENT_SCRIPT, path))
+    duration_seconds = time.monotonic() - start_time
+    cluster.run_dev("resume", "controller-0")
+    assert duration_seconds < 45  # A call to the paused controller takes over 6 s.

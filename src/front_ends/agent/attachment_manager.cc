@@ -8,6 +8,7 @@
 #include <array>
 #include <functional>
 
+#include "common/base/thread_time.h"
 #include "common/logging/log.h"
 #include "common/reactor/thread.h"
 #include "front_ends/agent/export_address.h"
@@ -153,6 +154,7 @@ AttachmentManager::AttachmentManager(const AgentConfig& config)
   background_thread_ =
       std::jthread(std::bind_front(&AttachmentManager::resume_all_attachments, this));
   record_thread_ = std::jthread(std::bind_front(&AttachmentManager::save_records, this));
+  standby_thread_ = std::jthread(std::bind_front(&AttachmentManager::watch_standby_sizes, this));
 }
 
 // The bookings fitted their recorded cores, and might not fit in another arrangement. After a
@@ -301,6 +303,7 @@ std::vector<VolumeSample> AttachmentManager::sample_volumes() const {
 void AttachmentManager::stop() {
   background_thread_.request_stop();
   record_thread_.request_stop();
+  standby_thread_.request_stop();
   control_client_.cancel_calls();
   save_connected_clients(/*is_final=*/true);
   for (const auto& attachment : get_attachments()) {
@@ -612,18 +615,14 @@ void AttachmentManager::resume_attachment(Attachment& attachment) {
 
 void AttachmentManager::save_records(const std::stop_token& stop_token) {
   TimePoint retry_time = kImmediately;
-  TimePoint refresh_time = kImmediately;
   TimePoint scan_time = kImmediately;
   while (!stop_token.stop_requested()) {
     if (const TimePoint start_time = BootClock::now(); start_time >= scan_time) {
+      const Duration start_cpu_time = get_thread_time();
       save_connected_clients(/*is_final=*/false);
-      scan_time =
-          start_time + std::min<Duration>(kClientScanPeriodFactor * (BootClock::now() - start_time),
-                                          kClientScanPeriodMax);
-    }
-    if (BootClock::now() >= refresh_time) {
-      refresh_standby_sizes();
-      refresh_time = BootClock::now() + kStandbyRefreshInterval;
+      scan_time = start_time +
+                  std::min<Duration>(kClientScanPeriodFactor * (get_thread_time() - start_cpu_time),
+                                     kClientScanPeriodMax);
     }
     const bool repeats_failures = BootClock::now() >= retry_time;
     if (repeats_failures) retry_time = BootClock::now() + kRecordRetryDelay;
@@ -637,6 +636,15 @@ void AttachmentManager::save_records(const std::stop_token& stop_token) {
     }
     std::unique_lock lock(mutex_);
     condition_.wait_for(lock, stop_token, kRecordCheckInterval, [] { return false; });
+  }
+}
+
+// It has a thread of its own, because each call can wait for a controller.
+void AttachmentManager::watch_standby_sizes(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    refresh_standby_sizes();
+    std::unique_lock lock(mutex_);
+    condition_.wait_for(lock, stop_token, kStandbyRefreshInterval, [] { return false; });
   }
 }
 

@@ -90,6 +90,7 @@ class AttachmentManager {
   // failed.
   void save_records(const std::stop_token& stop_token);
   // A standby gets no grants, but its NBD handshake needs the size.
+  void watch_standby_sizes(const std::stop_token& stop_token);
   void refresh_standby_sizes();
   // Only logs a failure.
   void try_save_record(Attachment& attachment);
@@ -121,6 +122,7 @@ class AttachmentManager {
 
   std::jthread background_thread_;
   std::jthread record_thread_;
+  std::jthread standby_thread_;
 };
 
 }  // namespace keel::agent
