@@ -11,6 +11,10 @@ store with only orphans counted as redundant, and its node formatted it.
 **Fix.** A drain, and the removal of a running node, wait for `keel cluster discard-orphans`; see
 [the causes of a drain's wait](bug-drain-status-omits-cause.md). A quarantined store with orphans is not formatted.
 
+At first every orphan counted. `restore_drops_pair_of_unreachable_holder` then never became healthy, because its drained node
+had a former replica of a restored volume. Such an orphan does not count while its verified stripe has two members
+(`RestoreTest.DrainDoesNotWaitForAFormerMemberOfAVerifiedStripe`).
+
 **Cost.** Such a shard stays offline until an operator discards the orphans or formats it, even if two other members of
 each orphan's stripe exist. Nothing rebuilds orphans, so formatting would leave them with one copy.
 

@@ -473,6 +473,20 @@ TEST_F(RestoreTest, DrainAndRemovalWaitForOrphans) {
   set_node_state(4, api::NodeState::kRemoved);
 }
 
+TEST_F(RestoreTest, DrainDoesNotWaitForAFormerMemberOfAVerifiedStripe) {
+  restore_backup();
+  add_member(0, kReplica, 2, 20);
+  add_member(1, kReplica, 2, 20);
+  add_member(2, kWitness, 0, 0);
+  add_member(4, kReplica, 1, 10);
+  finish_restore();
+  repair_until([&] { return get_status().is_healthy; });
+  ASSERT_EQ(state.get_orphans().count_store_members(nodes[4].stores[0].store_id), 1);
+  set_node_state(4, api::NodeState::kDraining);
+  EXPECT_TRUE(get_status().is_healthy);
+  set_node_state(4, api::NodeState::kRemoved);
+}
+
 TEST_F(RestoreTest, AdmissionDoesNotSellTheSpaceOfOrphans) {
   restore_backup();
   for (std::size_t index = 0; index < nodes.size(); ++index) {

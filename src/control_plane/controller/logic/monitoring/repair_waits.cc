@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control_plane/controller/logic/repair/stall_tracker.h"
+#include "control_plane/controller/logic/state/needed_orphans.h"
 
 namespace keel::controller {
 namespace {
@@ -59,7 +60,7 @@ std::optional<std::string> describe_repair_wait(const Context& context, const Vo
 }
 
 std::uint64_t count_drained_members(const ClusterState& state, const StoreEntry& store) {
-  return store.count_members() + state.get_orphans().count_store_members(store.get_id());
+  return store.count_members() + count_needed_orphans(state, store.get_id());
 }
 
 std::optional<std::string> describe_drain_wait(const Context& context, const StoreEntry& store) {
@@ -77,7 +78,7 @@ std::optional<std::string> describe_drain_wait(const Context& context, const Sto
       return fmt::format("for volume {}, {}", api::format_volume_name(volume.tenant, volume.name),
                          *wait);
   }
-  if (context.state.get_orphans().count_store_members(store.get_id()) == 0) return std::nullopt;
+  if (count_needed_orphans(context.state, store.get_id()) == 0) return std::nullopt;
   return "orphans cannot move; restore a later backup, or run `keel cluster discard-orphans`";
 }
 

@@ -9,6 +9,7 @@
 #include "control_plane/controller/logic/repair/recovery.h"
 #include "control_plane/controller/logic/restore/restore.h"
 #include "control_plane/controller/logic/restore/volume_verification.h"
+#include "control_plane/controller/logic/state/needed_orphans.h"
 #include "keel/status.h"
 
 namespace keel::controller {
@@ -387,7 +388,7 @@ bool may_have_corrupt_blocks(const StoreEntry& store, MemberId member_id) {
 bool is_redundant(const Context& context, const StoreEntry& former) {
   const ClusterState& state = context.state;
   // Nothing rebuilds orphans, so a later restore may need these.
-  if (state.get_orphans().count_store_members(former.get_id()) > 0) return false;
+  if (count_needed_orphans(state, former.get_id()) > 0) return false;
   const auto is_intact = [&](const Member& member) {
     const StoreEntry& store = state.get_store(member.store_id);
     return context.is_live(member) && store.node_state != NodeState::kRemoved &&
@@ -497,7 +498,7 @@ Transaction plan_node_state(const Context& context, const std::string& node_name
                                        member_count));
   }
   const auto has_orphans = [&](const StoreRecord& store) {
-    return state.get_orphans().count_store_members(store.heartbeat.store_id) > 0;
+    return count_needed_orphans(state, store.heartbeat.store_id) > 0;
   };
   if (node_state == NodeState::kRemoved && !context.is_down(node) &&
       absl::c_any_of(node.record.stores, has_orphans)) {
