@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import socket
 import subprocess
 import tempfile
 import tomllib
@@ -13,6 +14,21 @@ from deployment import Deployment
 from harness import KEEL_BINARY, TIMEOUT_SECONDS, DevCluster, format_flags, run_keel, wait_until
 
 
+PORT_BLOCK_SIZE = 32
+
+
+@contextlib.contextmanager
+def hold_port_block(cluster):
+    """Binds a block's unused first port, so that no other cluster takes it while this is down."""
+    url = tomllib.loads(cluster.config_path.read_text())["controllers"][0]
+    port = int(url.rpartition(":")[2])
+    with socket.socket() as reservation:
+        # Another cluster's `keel dev up` may be probing the port.
+        with contextlib.suppress(OSError):
+            reservation.bind(("127.0.0.1", port - port % PORT_BLOCK_SIZE))
+        yield
+
+
 @contextlib.contextmanager
 def run_cluster(directory, **options):
     cluster = DevCluster(directory)
@@ -21,7 +37,8 @@ def run_cluster(directory, **options):
         # They also share the disk, which must not decide what admission accepts.
         defaults = {"polling": "block", "capacity_iops_min": 40_000}
         cluster.run_dev("up", *format_flags(defaults | options))
-        yield cluster
+        with hold_port_block(cluster):
+            yield cluster
     finally:
         cluster.destroy()
 

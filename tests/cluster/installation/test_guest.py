@@ -110,7 +110,11 @@ def run_verifying_writer(guest, directory):
 def mount_volume(guest, name, device, connect_command, mount_options="noauto"):
     """Mounts a new volume of the guest's cluster at /srv/NAME, and checks it after the body."""
     guest.run_script(f"""
-        {ADMIN_KEEL} volume create {name} --size 64MiB --stripes 3 --reservation-iops 0
+        # An emulated node can miss its heartbeats, and a creation needs all three.
+        for _ in $(seq 30); do
+          {ADMIN_KEEL} volume create {name} --size 64MiB --stripes 3 --reservation-iops 0 && break
+          sleep 2
+        done
         {ADMIN_KEEL} volume assign {name} 127.0.0.1
         uri=$(keel volume attach {name})
         socket=${{uri#*socket=}}
