@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_issue.h"
 #include "unit/data_plane/loaded_volume.h"
 
 namespace keel::data_plane_test {
@@ -16,6 +17,8 @@ class BurstTest : public testing::Test, private client::VolumeObserver, private 
     int depth = 0;  // Of a closed loop of writes.
     int outstanding_count = 0;
     std::uint64_t next_offset_bytes = 0;
+    std::uint64_t request_bytes = kBlockBytes;
+    std::uint64_t stride_bytes = kBlockBytes;
     std::vector<Duration> latencies;
   };
 
@@ -44,9 +47,9 @@ class BurstTest : public testing::Test, private client::VolumeObserver, private 
       request.submission_time = cluster_.loop.get_time();
       request.operation = Operation::kWrite;
       request.offset_bytes = volume.next_offset_bytes % kWorkingSetBytes;
-      request.length_bytes = kBlockBytes;
+      request.length_bytes = volume.request_bytes;
       request.data = bytes_.data();
-      volume.next_offset_bytes += kBlockBytes;
+      volume.next_offset_bytes += volume.stride_bytes;
       ++volume.outstanding_count;
       EXPECT_TRUE(volume.volume->submit(request).is_ok());
     }
@@ -61,6 +64,12 @@ class BurstTest : public testing::Test, private client::VolumeObserver, private 
     }
     EXPECT_EQ(volume.outstanding_count, 0);
     return get_quantile(volume.latencies, 0.99) / 1us;
+  }
+
+  void disable_latency_outliers() {
+    cluster_.network.set_options({.latency = {.outlier_probability = 0}});
+    for (std::uint32_t index = 0; index < 3; ++index)
+      cluster_.get_node(index).device.set_options({.latency = {.outlier_probability = 0}});
   }
 
   TestCluster cluster_{std::uint64_t{256} << 20, 16 << 20, media::kNvmeProfile};
@@ -107,9 +116,7 @@ class BurstTest : public testing::Test, private client::VolumeObserver, private 
 };
 
 TEST_F(BurstTest, PremiumBurstsKeepTheirBudgetBesideDeepQueues) {
-  cluster_.network.set_options({.latency = {.outlier_probability = 0}});
-  for (std::uint32_t index = 0; index < 3; ++index)
-    cluster_.get_node(index).device.set_options({.latency = {.outlier_probability = 0}});
+  disable_latency_outliers();
   TestVolume& victim = attach_volume(8000, 1ms);
   std::vector<TestVolume*> aggressors;
   while (aggressors.size() < 3) aggressors.push_back(&attach_volume(250, 5ms));
@@ -137,6 +144,38 @@ TEST_F(BurstTest, VolumeKeepsItsBudgetBesideJointBurstsOfItsTier) {
     cluster_.loop.run_for(2ms);
   }
   EXPECT_LE(get_quantile(victim.latencies, 0.99) / 1us, 5000);
+}
+
+// Each write of a sector reads its block, and only after the previous write of that block.
+TEST_F(BurstTest, PremiumBurstOfPartialWritesToOneBlockKeepsItsBudget) {
+  disable_latency_outliers();
+  TestVolume& volume = attach_volume(8000, 1ms);
+  volume.request_bytes = 512;
+  cluster_.loop.run_for(1s);
+  measure_burst_p99_us(volume, 8);  // The idle connections warm up.
+  ASSERT_LE(measure_burst_p99_us(volume, 8), 1000);
+  volume.stride_bytes = volume.request_bytes;
+  const std::int64_t p99_us = measure_burst_p99_us(volume, 8);
+  test::expect_known_issue([&] { EXPECT_LE(p99_us, 1000); });
+}
+
+// The volumes are within their reservations, and their 2,560 requests share one core.
+TEST_F(BurstTest, FortyVolumesThatBurstTogetherKeepTheirBudget) {
+  disable_latency_outliers();
+  std::vector<TestVolume*> volumes;
+  while (volumes.size() < 40) volumes.push_back(&attach_volume(800, 5ms));
+  cluster_.loop.run_for(1s);
+  for (TestVolume* volume : volumes) volume->latencies.clear();
+  for (int index = 0; index < 3; ++index) {
+    for (TestVolume* volume : volumes) submit_writes(*volume, 64);
+    cluster_.loop.run_for(100ms);
+  }
+  Duration p99{};
+  for (const TestVolume* volume : volumes) {
+    ASSERT_EQ(volume->outstanding_count, 0);
+    p99 = std::max(p99, get_quantile(volume->latencies, 0.99));
+  }
+  test::expect_known_issue([&] { EXPECT_LE(p99 / 1us, 5000); });
 }
 
 }  // namespace

@@ -57,6 +57,8 @@ class LoadedVolume final : private client::VolumeObserver, private io::Poller {
     arrival_time_ = load.rate_iops > 0 ? loop_.get_time() : kNever;
   }
   client::AttachedVolume& get_volume() { return *volume_; }
+  // The requests that were due during a pause arrive together after it.
+  void set_paused(bool is_paused) { process_.set_paused(is_paused); }
   // Returns the requests that have completed since the last call.
   Result take_result() { return std::exchange(result_, {}); }
 

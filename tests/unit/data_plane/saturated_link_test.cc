@@ -9,6 +9,7 @@ namespace keel::data_plane_test {
 namespace {
 
 constexpr Duration kBudget = 5ms;
+constexpr std::uint64_t kReservationIops = 8000;
 constexpr simulation::NetworkOptions kGigabitLink{
     .latency = {15us, 35us, 0}, .buffer_bytes = 4 << 20, .link_bytes_per_second = 125'000'000};
 
@@ -65,6 +66,53 @@ class SaturatedLinkTest : public testing::Test {
     return p99_us;
   }
 
+  // Returns the blocks that node 0 syncs in a second, while imports fill a gigabit link.
+  std::uint64_t measure_recovery_iops(std::uint64_t reservation_iops, int import_count) {
+    cluster_.network.set_options(kGigabitLink);
+    add_volumes(1, 32 << 20);
+    add_volumes(import_count, (24 << 20) / import_count);
+    cluster_.kill_node(0);
+    volumes_.front().set_load({.depth = 16, .request_bytes = kChunkBytes});
+    cluster_.loop.run_for(1s);
+    volumes_.front().set_load({.rate_iops = 10, .read_share = 1});
+    cluster_.start_node(0);
+    // The sync starts on an idle link, with a budget that leaves most blocks for the measurement.
+    shard::Shard& shard = *cluster_.get_node(0).shard;
+    shard.set_recovery_budget({100, 100});
+    const auto count_synced_blocks = [&] {
+      return shard.get_statistics().synced_bytes / kBlockBytes;
+    };
+    EXPECT_TRUE(cluster_.loop.run_until([&] { return count_synced_blocks() > 300; }, 10s));
+    saturate_link(/*first_import_index=*/1);
+    shard.set_recovery_budget({reservation_iops, 50'000});
+    const std::uint64_t initial_count = count_synced_blocks();
+    cluster_.loop.run_for(1s);
+    return count_synced_blocks() - initial_count;
+  }
+
+  // A volume with a reservation of kReservationIops starts `load` beside six imports on a gigabit
+  // link, and stalls for `stall_time` a second later. Returns the blocks of its next worst second.
+  std::uint64_t measure_lowest_iops(const Load& load, Duration stall_time = {}) {
+    cluster_.network.set_options(kGigabitLink);
+    add_volumes(6, 4 << 20);
+    LoadedVolume volume{cluster_, VolumeId{7}, {.reservation_iops = kReservationIops}, kBudget};
+    saturate_link(/*first_import_index=*/0);
+    volume.set_load(load);
+    cluster_.loop.run_for(1s);
+    volume.set_paused(true);
+    cluster_.loop.run_for(stall_time);
+    volume.set_paused(false);
+    std::uint64_t request_count_min = UINT64_MAX;
+    for (int second = 0; second < 2; ++second) {
+      volume.take_result();
+      cluster_.loop.run_for(1s);
+      const LoadedVolume::Result result = volume.take_result();
+      request_count_min =
+          std::min(request_count_min, result.read_latencies.size() + result.write_latencies.size());
+    }
+    return request_count_min * load.request_bytes / kBlockBytes;
+  }
+
   int count_degraded_stripes() {
     int count = 0;
     for (LoadedVolume& volume : volumes_) {
@@ -110,32 +158,36 @@ TEST_F(SaturatedLinkTest, ReadsKeepTheirBudgetBesideImportsOnAGigabitLink) {
 }
 
 TEST_F(SaturatedLinkTest, RecoveryGetsItsReservationBesideImportsOnAGigabitLink) {
-  constexpr std::uint64_t kReservationIops = 3000;
-  cluster_.network.set_options(kGigabitLink);
-  add_volumes(1, 32 << 20);
-  add_volumes(6, 4 << 20);
-  cluster_.kill_node(0);
-  volumes_.front().set_load({.depth = 16, .request_bytes = kChunkBytes});
-  cluster_.loop.run_for(1s);
-  volumes_.front().set_load({.rate_iops = 10, .read_share = 1});
-  cluster_.start_node(0);
-  // The sync starts on an idle link, with a budget that leaves most blocks for the measurement.
-  shard::Shard& shard = *cluster_.get_node(0).shard;
-  shard.set_recovery_budget({100, 100});
-  const auto count_synced_blocks = [&] {
-    return shard.get_statistics().synced_bytes / kBlockBytes;
-  };
-  ASSERT_TRUE(cluster_.loop.run_until([&] { return count_synced_blocks() > 300; }, 10s));
-  saturate_link(/*first_import_index=*/1);
-  shard.set_recovery_budget({kReservationIops, 50'000});
-  const std::uint64_t initial_count = count_synced_blocks();
-  cluster_.loop.run_for(1s);
-  EXPECT_GE(count_synced_blocks() - initial_count, kReservationIops);
+  EXPECT_GE(measure_recovery_iops(3000, /*import_count=*/6), 3000);
+}
+
+// A pull takes about 50 ms.
+TEST_F(SaturatedLinkTest, RecoveryGetsItsReservationBehindTheQueueOfManyImports) {
+  const std::uint64_t iops = measure_recovery_iops(1500, /*import_count=*/24);
+  test::expect_known_issue([&] { EXPECT_GE(iops, 1500); });
+}
+
+// The requests that make up for the stall exceed the arrival curve, and are bulk.
+TEST_F(SaturatedLinkTest, VolumeGetsItsReservationAfterAStallBesideImports) {
+  const std::uint64_t iops = measure_lowest_iops(
+      {.rate_iops = 0.95 * kReservationIops / kChunkBlockCount, .request_bytes = kChunkBytes},
+      500ms);
+  test::expect_known_issue([&] { EXPECT_GE(iops, kReservationIops); });
+}
+
+TEST_F(SaturatedLinkTest, DeepQueueToOneStripeGetsItsReservationBesideImports) {
+  const std::uint64_t iops =
+      measure_lowest_iops({.depth = 256, .request_bytes = kChunkBytes, .stripe_index = 0});
+  test::expect_known_issue([&] { EXPECT_GE(iops, kReservationIops); });
+}
+
+TEST_F(SaturatedLinkTest, DeepQueueOfSmallRequestsGetsItsReservationBesideImports) {
+  const std::uint64_t iops = measure_lowest_iops({.depth = 2048, .read_share = 0.7});
+  test::expect_known_issue([&] { EXPECT_GE(iops, kReservationIops); });
 }
 
 // A working set of one chunk is in one stripe.
 TEST_F(SaturatedLinkTest, OneStripeCarriesTheReservationBesideImportsOnAGigabitLink) {
-  constexpr std::uint64_t kReservationIops = 8000;
   cluster_.network.set_options(kGigabitLink);
   add_volumes(6, 4 << 20);
   LoadedVolume writer{cluster_,
