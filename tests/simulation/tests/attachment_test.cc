@@ -99,6 +99,38 @@ TEST_F(AttachmentTest, IdleHolderHasARolledBackReplicaReplacedAfterARestore) {
   EXPECT_EQ(read(first_, kX), x2);
 }
 
+// B's image and the backup are of the same moment, so B's second start gets the same
+// first_generation as its first. Only the membership_version of the grant changes.
+TEST_F(AttachmentTest, IdleHolderChecksItsMembersAfterARestoreThatRepeatsAGeneration) {
+  b_.crash(CrashKind::kKill);
+  cluster_.run_for(1s);
+  const DiskImage image = b_.get_image();
+  const ControlPlane::Backup backup = control_plane_.take_backup();
+  b_.start();
+  wait_until_clean(first_);
+  const ContentId x2 = write(first_, kX);
+  cluster_.run_for(70s);
+  const controller::Member member = get_stripe().members[1];
+  const auto get_first_generation = [&] {
+    return control_plane_.get_state().get_store(member.store_id).record.first_generation;
+  };
+  const std::uint64_t first_generation = get_first_generation();
+  b_.crash(CrashKind::kKill);
+  b_.replace_disk(image);
+  b_.forget_served_stores();
+  b_.start();
+  start_restore(backup);
+  cluster_.run_for(5s);
+  finish_restore();
+  ASSERT_EQ(get_first_generation(), first_generation);
+
+  cluster_.run_for(5s);
+  EXPECT_NE(get_stripe().members[1].member_id, member.member_id);
+  EXPECT_EQ(disk_checker_.compare_replicas(volume_), DiskChecker::Comparison::kIdentical);
+  a_.crash(CrashKind::kKill);
+  EXPECT_EQ(read(first_, kX), x2);
+}
+
 // The backup does not name the new witness, and C has no member list that does. So a restore can
 // find that witness only on C's disk.
 TEST_F(AttachmentTest, NewWitnessIsDurableBeforeItsSwap) {
@@ -116,6 +148,18 @@ TEST_F(AttachmentTest, NewWitnessIsDurableBeforeItsSwap) {
   heal(c_.get_host(), kControllerHost);
   restore_backup();
   EXPECT_EQ(read(attach(h2_), kX), x1_);
+}
+
+// C answers the holder's open request from memory, but cannot commit the new member.
+TEST_F(AttachmentTest, NewWitnessOnAHungDiskIsNotSwappedIn) {
+  const MemberId witness_id = get_stripe().members[wire::kWitnessSlot].member_id;
+  cluster_.set_node_state(w_, api::NodeState::kDraining);
+  wait_for_probe(Probe::kCandidateChosen, c_.get_host());
+  c_.set_device_hung(true);
+  cluster_.run_for(2s);
+  EXPECT_EQ(get_stripe().members[wire::kWitnessSlot].member_id, witness_id);
+  c_.set_device_hung(false);
+  wait_until([&] { return get_stripe().members[wire::kWitnessSlot].member_id != witness_id; });
 }
 
 TEST_F(AttachmentTest, RepairLeavesTheLeaseWithAHolderThatTheShardsHear) {

@@ -22,7 +22,8 @@ TEST_F(SalvageTest, NewMembersServeNothingWithoutTheSurvivor) {
 
   LeaseSession& holder = start_attach(h2_);
   const PendingOutcome outcome = start_request(holder, Operation::kRead, kX);
-  cluster_.run_for(20s);
+  // Until replacement_timeout, any takeover with unconfirmed members waits for the third.
+  cluster_.run_for(cluster_.get_options().policy.replacement_timeout + 20s);
   EXPECT_FALSE(outcome->has_value());
   a_.start();
   EXPECT_EQ(wait_for_outcome(outcome).content_id, x1);
