@@ -228,6 +228,23 @@ TEST_F(ScheduleTest, DrainedReplicaLeavesThePairBeforeTheSwap) {
   EXPECT_LT(get_state(b_).accepted_view_id, get_state(a_).accepted_view_id);
 }
 
+// The candidate becomes reachable while only B and W have x=2.
+TEST_F(ScheduleTest, DrainedWitnessIsNotSwappedWhileItIsInThePair) {
+  const MemberId witness_id = get_stripe().members[wire::kWitnessSlot].member_id;
+  partition(h1_.get_host(), c_.get_host());
+  cluster_.set_node_state(w_, api::NodeState::kDraining);
+  wait_for_probe(Probe::kCandidateChosen, c_.get_host());
+  isolate(a_);
+  const ContentId x2 = write(first_, kX);
+  heal(h1_.get_host(), c_.get_host());
+  cluster_.run_for(3s);
+  EXPECT_EQ(get_stripe().members[wire::kWitnessSlot].member_id, witness_id);
+  reconnect(a_);
+  wait_for_probe(Probe::kSwapApplied, c_.get_host());
+  b_.crash(CrashKind::kKill);
+  EXPECT_EQ(read(first_, kX), x2);
+}
+
 TEST_F(ScheduleTest, EarlyDetachDoesNotSpareTheNextHolderItsWait) {
   leave_first_holder_with_one_replica();
   LeaseSession& second = attach(h2_);
@@ -355,6 +372,21 @@ TEST_F(ScheduleTest, PromiseSurvivesARestart) {
   b_.start();
   EXPECT_EQ(wait_for_outcome(start_request(first_, Operation::kWrite, kX)).code,
             StatusCode::kFenced);
+}
+
+// If B answered before its commit, H2 would find B without that promise and report it as lost.
+TEST_F(ScheduleTest, PowerLossBeforeAPromiseIsDurableLosesNoMember) {
+  const MemberId member_id = get_stripe().members[1].member_id;
+  cluster_.run_for(1s);
+  const DiskImage durable_image = b_.get_image();
+  b_.set_device_hung(true);
+  LeaseSession& second = start_attach(h2_);
+  cluster_.run_for(10ms);
+  b_.crash(CrashKind::kPowerLoss);
+  b_.get_image() = durable_image;  // None of the hung writes has reached the disk.
+  b_.start();
+  wait_until_clean(second);
+  EXPECT_EQ(get_stripe().members[1].member_id, member_id);
 }
 
 TEST_F(ScheduleTest, HolderIsNotAttachedWhileAStaleWriteCanStillBeAdopted) {

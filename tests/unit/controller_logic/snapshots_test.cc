@@ -612,6 +612,23 @@ TEST_F(RollbackTest, PredecessorIsNeitherListedNorChangedAndTakesNoQuota) {
   EXPECT_ERROR(create_small_volume("a@second"), kConflict, "is the name of a snapshot");
 }
 
+TEST_F(RollbackTest, WaitsUntilBothReplicasHaveTheSnapshot) {
+  lease = attach_volume();
+  request_snapshot("third");
+  wire::LeaseReport report = make_snapshot_report();
+  report.stripes[1].is_clean = false;
+  report.stripes[1].excluded_slot = 0;
+  send_report(report);
+  report.report_number = ++report_number;
+  report.is_releasable = true;
+  detach_volume(report);
+  EXPECT_ERROR(execute_rollback(make_request("third")), kBusy, "both replicas");
+
+  lease = attach_volume();
+  release_lease();
+  execute_rollback(make_request("third"));
+}
+
 TEST_F(RollbackTest, VolumeKeepsItsIoTotals) {
   VolumeRecord volume = state.get_volume("a");
   volume.io.totals.write_count = 7;

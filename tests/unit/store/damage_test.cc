@@ -241,6 +241,23 @@ TEST(StoreDamageTest, UnreadableLogBlockDoesNotHideCorruptionOfAnEarlierDurableB
   EXPECT_THAT(driver.get_store().get_error(), testing::HasSubstr("durable up to position=2"));
 }
 
+TEST(StoreDamageTest, IntactLogBlockAfterATornOneIsNotReplayedByALaterRecovery) {
+  StoreDriver driver({kDeviceBytes, kDeviceBytes});
+  driver.wait_until_open();
+  // These records need several log blocks, which are in flight together.
+  for (std::uint64_t member_id = 1; member_id <= 80; ++member_id) driver.create_member(member_id);
+  driver.commit();
+  ASSERT_THAT(driver.get_image().list_written_blocks(), testing::Contains(kLogAddress + 1));
+  driver.get_image().flip_bit(kLogAddress, 8 * 50);
+  ASSERT_EQ(driver.reopen(), StoreStatus::kReady);
+  ASSERT_THAT(driver.get_store().list_members(), testing::IsEmpty());
+
+  driver.create_member(100);  // Its log block replaces the torn one.
+  driver.commit();
+  ASSERT_EQ(driver.reopen(), StoreStatus::kReady);
+  EXPECT_THAT(driver.get_store().list_members(), testing::SizeIs(1));
+}
+
 TEST(StoreDamageTest, RepairReplacesAnUnreadableBlock) {
   StoreDriver driver({kDeviceBytes, kDeviceBytes});
   driver.wait_until_open();
