@@ -71,5 +71,18 @@ then still survived:
 | `handover_before_wait` | Without a timed wait, the source had finished its takeover before the handover | `AttachmentTest.HandoverBeforeEveryPromiseLeavesATakeover` |
 
 The last is among 28 more mutations that were run. Three others of them survive every scripted simulation test and 2,000
-seeds: `swap_of_a_volatile_witness`, `idle_holder_ignores_a_restore` and `salvage_creates_empty_replica`. Whether a later
-fix has made each harmless, or its test has become weaker, is not known.
+seeds. A run of all 165 then found three more. In five of the six, a later fix covered for the mutated line in the one
+schedule that was to detect it. None of them was a bug of the product.
+
+| Mutation | Why its test passed | Test now |
+|---|---|---|
+| `swap_of_a_volatile_witness` | The holder renews every unconfirmed member at once, so the candidate had committed before the controller applied the swap | `AttachmentTest.NewWitnessOnAHungDiskIsNotSwappedIn` |
+| `idle_holder_ignores_a_restore` | The replica's restart changed its `first_generation`, which also wakes an idle holder | `AttachmentTest.IdleHolderChecksItsMembersAfterARestoreThatRepeatsAGeneration` |
+| `salvage_creates_empty_replica` | A takeover with unconfirmed members waits for the third until `replacement_timeout`, and the test waited 20 s | The same test, which now waits 20 s longer than that timeout |
+| `forget_requests_in_flight` | A queue publishes in order, so the used index alone shows what to repeat | `SessionTest.RecoveredRequestWaitsUntilItsQueueIsEnabledOrStops`, which existed |
+| `replayed_rollback_lacks_its_origin` | The effect log has the whole record. Only a restore from the audit log alone lacks the origin | `test_rollback_that_only_the_audit_log_names_gets_its_origin` |
+| `unserialized_updates` | Its test needs nine requests to race, and they did not | `VolumeUpdateTest.ConcurrentIncreasesOfTwoVolumesConflict` |
+
+Six mutations take between 1,600 and 4,000 random seeds. `volatile_promise`, `swap_pair_member`,
+`replay_ignores_open_count`, `rollback_to_single_copy` and `replayed_rollback_lacks_its_uncreated_members` got directed
+tests too, and `restore_keeps_backup_members` had one. They stay assigned to the seeds, because they measure the simulator.

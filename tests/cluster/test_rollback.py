@@ -159,6 +159,13 @@ def test_snapshots_of_a_predecessor_survive_the_rebuild_of_every_node(start_clus
     verify_contents(cluster, contents)
 
 
+def list_origins(cluster, name):
+    """A rebuild shares the snapshot's blocks only if the grants name its sequences."""
+    request = {"volume_name": name, "holder": "test", "is_forced": True}
+    _, lease = ApiClient(cluster).call_api("post", "/v1/leases/attach", request)
+    return [grant["capability"]["origin"] for grant in lease["stripes"]]
+
+
 @pytest.mark.parametrize("final_state", ["attached", "detached", "never attached"])
 def test_restore_of_an_earlier_backup_keeps_the_rollbacks(start_cluster, tmp_path, final_state):
     cluster = start_cluster(media="ram")
@@ -189,13 +196,22 @@ def test_restore_of_an_earlier_backup_keeps_the_rollbacks(start_cluster, tmp_pat
     disk = open_disk(cluster, "data", contents["data"])
     disk.fill_volume()
     disk.verify_volume()
+    assert list_origins(cluster, "data") == list_origins(cluster, "data@restored-3")
 
-    # A rebuild shares the snapshot's blocks only if the grants name its sequences.
-    def list_origins(name):
-        request = {"volume_name": name, "holder": "test", "is_forced": True}
-        _, lease = ApiClient(cluster).call_api("post", "/v1/leases/attach", request)
-        return [grant["capability"]["origin"] for grant in lease["stripes"]]
-    assert list_origins("data") == list_origins("data@restored-3")
+
+def test_rollback_that_only_the_audit_log_names_gets_its_origin(start_cluster, tmp_path):
+    cluster = start_cluster(media="ram")
+    operator = Operator(cluster, tmp_path / "backup")
+    contents = create_history(cluster)
+    operator.run_controller("backup")
+    roll_back_and_write(cluster, contents, "data@first")
+    cluster.detach_and_wait_until_clean("data")
+
+    operator.remove_effect_log()
+    operator.restore_and_finish()
+    cluster.wait_until_healthy()
+    verify_contents(cluster, contents)
+    assert list_origins(cluster, "data") == list_origins(cluster, "data@first")
 
 
 def test_volume_detached_after_the_backup_is_rolled_back(start_cluster, tmp_path):

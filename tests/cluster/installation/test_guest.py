@@ -112,7 +112,9 @@ def mount_volume(guest, name, device, connect_command, mount_options="noauto"):
     guest.run_script(f"""
         # An emulated node can miss its heartbeats, and a creation needs all three.
         for _ in $(seq 30); do
-          {ADMIN_KEEL} volume create {name} --size 64MiB --stripes 3 --reservation-iops 0 && break
+          error=$({ADMIN_KEEL} volume create {name} --size 64MiB --stripes 3 \
+            --reservation-iops 0 2>&1) && break
+          [[ $error == *'with an active node that is up'* ]]
           sleep 2
         done
         {ADMIN_KEEL} volume assign {name} 127.0.0.1

@@ -127,6 +127,22 @@ TEST_F(VolumeUpdateTest, UpdateIsPendingUntilTheHolderReportsItsGrants) {
   EXPECT_FALSE(get_info().is_update_pending);
 }
 
+// Each plan has checked the quota and the capacity without the other's increase.
+TEST_F(VolumeUpdateTest, ConcurrentIncreasesOfTwoVolumesConflict) {
+  const auto plan_growth = [&](const std::string& name) {
+    api::UpdateVolumeRequest request{.size_bytes = 2 * kGiB};
+    request.name = name;
+    request.request_id = "growth";
+    return plan_update(get_context(), request);
+  };
+  create_small_volume("a");
+  create_small_volume("b");
+  const Transaction outdated = plan_growth("b");
+  ASSERT_TRUE(commit_transaction(plan_growth("a")));
+  EXPECT_FALSE(commit_transaction(outdated));
+  EXPECT_TRUE(commit_transaction(plan_growth("b")));
+}
+
 TEST_F(VolumeUpdateTest, RefusalGivesTheNumbers) {
   create_reserved_volume("a", 1000);
   create_reserved_volume("neighbor", 120'000);
