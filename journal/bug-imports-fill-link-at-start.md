@@ -1,7 +1,7 @@
 # Imports fill a link's queue before they have a congestion window
 
-Found by the models that measured a saturated link, where a neighbor's read took 10 to 14 s. The start is fixed. A floor
-of one request for each stripe or volume **remains open**.
+Found by the models that measured a saturated link, where a neighbor's read took 10 to 14 s. Fixed, except for a floor
+of one request for each stripe at the start, which **remains open**.
 
 ## Cause
 
@@ -44,15 +44,42 @@ On simulated time, three imports with 16 MiB outstanding each start beside a rea
 A volume above its reservation needs up to five round trips after a pause to fill a credit window, with a ping in each.
 The accounting counts that wait as the client's queue. The imports' lasting rate is unchanged, at 98% of the link.
 
+## A gigabit link
+
+One request of 64 KiB was always allowed, so three imports kept 3 ms of a gigabit link in its queue, which a read crosses
+twice. The window also overshot. It grew during the four late pings that confirm congestion, and it took its own queue for
+a long path, on which it grows eight times as fast.
+
+Now the window does not grow behind a late ping on a short path, and for 200 ms afterwards only time in the shard speeds
+its growth. If a window of under two slices spends over 2.2 ms in the network, the slices halve, down to 16 KiB.
+
+| Imports on 125 MB/s | Reader's p99 after 2 s, before | Now | Their share of the link |
+|---|---|---|---|
+| 1 | 8.0 ms | 4.5 ms | 96% |
+| 3 | 12.9 ms | 3.9 ms | 97% |
+| 3 that read | 7.7 ms | 3.5 ms | 94%, was 97% |
+| 6 | 17.6 ms | **5.1 ms** | 98% |
+| 12 | 29 ms | **7.6 ms** | 98% |
+
+Other 2 s of the single import had up to 5.6 ms.
+
+| Attempt that failed | Result |
+|---|---|
+| Only smaller slices | 9 ms for three imports. A wrong guess blamed the base round trips, which were right |
+| Slices of half the window, on any link | On 10 Gbit/s, one import got nine times as much as another, probably because their base round trips, and so their targets, differ. A floor of 64 KiB hides that |
+| Eight times the constant growth, against that | Still four to six times as much |
+
 ## What remains
 
-One request of up to 64 KiB is always allowed: for each stripe at the start, and for each volume afterwards. Three imports
-keep 3 ms of a gigabit link in its queue, which a read crosses twice. Twenty imports that start together on 10 Gbit/s
-cause a p99 of 7 ms, and 2.6 ms afterwards. [Pauses between requests](isolation-on-disks.md#a-window-that-keeps-the-backlog-out-of-the-network)
-cost imports nine tenths of the link. Cutting requests into smaller pieces, as recovery now does, was not tried.
+At the start, one request of up to 64 KiB is allowed for each stripe, until the holder has sent what it split before its
+window shrank. On a gigabit link, three imports cause a p99 of 12 ms in their first half second, and twelve cause 50 ms
+for a second. With 24, the queue stayed at 150 ms, probably because a delay of 2 s counts as the path's round trip. Twenty imports
+that start together on 10 Gbit/s cause 7 ms. [Pauses between requests](isolation-on-disks.md#a-window-that-keeps-the-backlog-out-of-the-network)
+cost imports nine tenths of the link.
 
 ## Tests
 
-`SaturatedLinkTest.ReadsKeepTheirBudgetWhenImportsStart` and `WhenExportsStart`.
+`SaturatedLinkTest.ReadsKeepTheirBudgetWhenImportsStart`, `WhenExportsStart` and
+`OnAGigabitLinkOnceTheImportsHaveCongestionWindows`.
 `ReadsKeepTheirBudgetBesideImportsOnAGigabitLink` is the expected failure. Tests that need a whole credit window in flight
 without a reply set `EngineOptions::skips_startup_window`.

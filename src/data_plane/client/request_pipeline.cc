@@ -84,12 +84,13 @@ struct Slice {
   std::uint32_t transfer_bytes = 0;
 };
 
-Slice get_next_slice(const PendingRequest& pending) {
+// `slice_bytes_max` is a divisor of kChunkBytes.
+Slice get_next_slice(const PendingRequest& pending, std::uint32_t slice_bytes_max) {
   const Request& request = pending.request;
   const std::uint64_t offset = request.offset_bytes + pending.issued_bytes;
   std::uint64_t length = request.length_bytes - pending.issued_bytes;
   if (has_data(request))
-    length = std::min<std::uint64_t>(length, kChunkBytes - offset % kChunkBytes);
+    length = std::min<std::uint64_t>(length, slice_bytes_max - offset % slice_bytes_max);
   if (request.operation == Operation::kWrite || request.operation == Operation::kTrim) {
     if (offset % kBlockBytes != 0) {
       length = std::min<std::uint64_t>(length, kBlockBytes - offset % kBlockBytes);
@@ -153,6 +154,7 @@ void RequestPipeline::apply_reservation() {
   qos::Settings settings = settings_;
   settings.reservation_iops = std::min(settings.reservation_iops, reservation_iops_max_);
   arrival_curve_.set_settings(settings);
+  reservation_meter_.set_reservation(settings.reservation_iops, context_.timers.get_time());
   // The gates enforce the caps, so the core's scheduler only orders.
   context_.scheduler.set_policy(
       flow_,
@@ -311,7 +313,7 @@ bool RequestPipeline::must_leave_room_for_small_requests() const {
          now < first.timeline.arrival_time + kShortWindowDelayMax;
 }
 
-// Returns whether the next slice must wait. A conforming one never does.
+// Returns whether the next slice must wait until the reservation covers it.
 bool RequestPipeline::must_wait_for_network() const {
   return congestion_window_.is_full(active_block_count_) && !are_writes_blocked_ &&
          !queued_.front().is_conforming;
@@ -368,13 +370,19 @@ void RequestPipeline::schedule_next_slice() {
   if (is_scheduled_ || queued_.empty()) return;
   overtake_large_request();
   if (has_filled_windows(1) && !overtake_blocked_writes()) return;
-  if (must_wait_for_network() || must_leave_room_for_small_requests()) return;
+  if (must_leave_room_for_small_requests()) return;
   const TimePoint now = context_.timers.get_time();
+  if (const TimePoint due_time = reservation_meter_.get_due_time();
+      now < due_time && must_wait_for_network())
+    return context_.timers.schedule(submission_timer_, due_time);
   // Requests for a stalled stripe must not hold the window for long.
   if (const TimePoint deadline = queued_.front().timeline.arrival_time + kShortWindowDelayMax;
       now < deadline && has_filled_burst_window())
     return context_.timers.schedule(submission_timer_, deadline);
-  const Slice slice = get_next_slice(queued_.front());
+  slice_bytes_max_ = queued_.front().is_conforming || is_small(queued_.front().request)
+                         ? kChunkBytes
+                         : congestion_window_.get_slice_block_count() * kBlockBytes;
+  const Slice slice = get_next_slice(queued_.front(), slice_bytes_max_);
   const TimePoint release_time =
       submission_gate_.get_release_time(slice.request_count, slice.transfer_bytes);
   accounting_.set_gate_closed(release_time > now);
@@ -394,12 +402,13 @@ void RequestPipeline::schedule_next_slice() {
 void RequestPipeline::issue_slice() {
   is_scheduled_ = false;
   PendingRequest& pending = queued_.front();
-  const Slice slice = get_next_slice(pending);
+  const Slice slice = get_next_slice(pending, slice_bytes_max_);
   if (const auto next = std::next(queued_.begin());
       next != queued_.end() && next->request.operation == Operation::kWrite)
     prefetch_request_data(next->request, next->request.offset_bytes);
   const std::uint64_t first_chunk = slice.offset_bytes / kChunkBytes;
   const std::uint32_t piece_count = count_pieces(layout, slice.offset_bytes, slice.length_bytes);
+  const bool is_reserved = reservation_meter_.record_slice(block_count, context_.timers.get_time());
   for (std::uint32_t index = 0; index < piece_count; ++index) {
     const std::uint32_t stripe_index = (first_chunk + index) % layout.stripe_count;
     prefetch_object(holders_[stripe_index]);
@@ -407,6 +416,7 @@ void RequestPipeline::issue_slice() {
                                           slice.offset_bytes, slice.length_bytes);
     if (slice.request_count > 0 && index == 0) piece.mark_first_part();
     piece.priority = priority;
+    piece.is_reserved = is_reserved;
     piece.slack_us = pending.is_conforming
                          ? overhead_us_
                          : slack_.get_duration(stripe_index, context_.get_saturation_time()) / 1us;
@@ -434,10 +444,13 @@ void RequestPipeline::on_piece_sent() {
 
 void RequestPipeline::record_reply(const Piece& piece) {
   slack_.record_queue_time(piece.get_stripe_index(), piece.shard_times.queue_us * 1us);
-  congestion_window_.record_completion({.block_count = piece.get_transfer_block_count(),
-                                        .send_time = piece.send_time,
-                                        .congestion = piece.get_holder().get_congestion()},
-                                       active_block_count_, context_.timers.get_time());
+  congestion_window_.record_completion(
+      {.block_count = piece.get_transfer_block_count(),
+       .send_time = piece.send_time,
+       .shard_time = piece.shard_times.queue_us * 1us + piece.shard_times.media_us * 1us,
+       .congestion = piece.get_holder().get_congestion(),
+       .has_measured_queue = piece.get_holder().has_measured_queue()},
+      active_block_count_, context_.timers.get_time());
 }
 
 // Returns the part of an issued request's age that a shorter backlog would have saved. Time in the

@@ -9,6 +9,7 @@
 #include "data_plane/client/congestion_window.h"
 #include "data_plane/client/engine_context.h"
 #include "data_plane/client/overlap_tracker.h"
+#include "data_plane/client/reservation_meter.h"
 #include "data_plane/client/standing_queue_detector.h"
 #include "data_plane/qos/arrival_curve.h"
 #include "data_plane/qos/cap_gate.h"
@@ -133,6 +134,8 @@ class RequestPipeline final : public qos::ScheduledRequest,
   BatchingSlack slack_{layout.stripe_count};
   std::uint16_t overhead_us_ = 0;  // See wire::FrameHeader::slack_us.
   CongestionWindow congestion_window_;
+  ReservationMeter reservation_meter_;
+  std::uint32_t slice_bytes_max_ = kChunkBytes;  // Of the scheduled slice.
   bool is_scheduled_ = false;
   bool are_writes_blocked_ = false;
 

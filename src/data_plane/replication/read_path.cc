@@ -130,7 +130,8 @@ void ReadPath::send_request(MemberLink& link, StripeOperation& operation,
 bool ReadPath::can_serve(const MemberLink& replica, const StripeOperation& operation) const {
   return group_.get_pair().contains(replica.slot) && replica.is_current &&
          (operation.corrupt_slot_mask_ >> replica.slot & 1) == 0 &&
-         replica.channel.admits_request(operation.priority, operation.write.extent.block_count);
+         replica.channel.admits_request(operation.priority, operation.write.extent.block_count,
+                                        operation.is_reserved);
 }
 
 // Equal replicas alternate.

@@ -42,6 +42,7 @@ class StripeOperation : public ListNode<StripeOperation> {
 
   Kind kind = Kind::kRead;
   qos::Priority priority = qos::Priority::kBulk;
+  bool is_reserved = false;    // Whether the volume's reservation covers it, even if it is bulk.
   std::uint16_t slack_us = 0;  // See wire::FrameHeader.
   // A read that may overlap queued writes, and precedes them: none starts until it completes.
   bool is_barrier = false;

@@ -91,8 +91,8 @@ bool WritePath::start_next() {
 bool WritePath::has_window(const StripeOperation& operation) const {
   const Extent& extent = operation.write.extent;
   const auto has_credit = [&](std::uint32_t slot) {
-    return group_.get_link(slot).channel.admits_request(operation.priority,
-                                                        extent.get_data_block_count());
+    return group_.get_link(slot).channel.admits_request(
+        operation.priority, extent.get_data_block_count(), operation.is_reserved);
   };
   // A member that is catching up paces the writes too, or it might never finish.
   const MemberLink* const forward_target = recovery_.get_forward_target();

@@ -13,7 +13,9 @@ constexpr Duration kCredit = 15ms;
 // The pulls that were outstanding when a pause began must not prolong it by seconds.
 constexpr Duration kPauseMax = 100ms;
 // Bounds the queue that recovery causes on a link that cannot carry its reservation.
-constexpr Duration kReservedLatencyMax = 20ms;
+constexpr Duration kOwnQueueTimeMax = 20ms;
+// A drain costs at most one latency, so they are this many latencies apart.
+constexpr int kDrainIntervalFactor = 8;
 // Whole pulls may fill only two thirds of the window.
 constexpr double kReservedWindowFactor = 1.5;
 
@@ -28,6 +30,26 @@ void PullPacer::enqueue(Pull& pull, std::uint32_t block_count) {
   pull.paced_block_count_ = block_count;
   waiting_.push_back(pull);
   schedule_next_pull();
+}
+
+// One stall of a source does not count as a queue.
+Duration PullPacer::get_reserved_latency_max() const {
+  return std::ranges::min(base_latencies_) + kOwnQueueTimeMax;
+}
+
+// Only a pull that is alone in the network shows how much of the latency others cause.
+void PullPacer::record_latency(const Pull& pull) {
+  const TimePoint now = timers_.get_time();
+  const Duration latency = now - pull.send_time_;
+  if (pull.measures_base_latency_) {
+    base_latencies_ = {base_latencies_.back(), latency};
+    const Duration base_latency = std::ranges::min(base_latencies_);
+    base_latency_expiry_ = now + kDrainIntervalFactor * base_latency;
+    reply_latency_ = std::max(reply_latency_, base_latency);
+  }
+  const Duration latency_max = get_reserved_latency_max();
+  reply_latency_ += (std::min(latency, latency_max) - reply_latency_) / 8;
+  if (latency > latency_max && now >= base_latency_expiry_) is_draining_ = true;
 }
 
 std::uint32_t PullPacer::get_window_block_count() const {
@@ -52,8 +74,7 @@ bool PullPacer::is_limited_by_network() const {
 
 void PullPacer::record_reply(Pull& pull, transport::QueueState state) {
   if (pull.awaited_block_count_ == 0) return;
-  const Duration latency = std::min(timers_.get_time() - pull.send_time_, kReservedLatencyMax);
-  reply_latency_ += (latency - reply_latency_) / 8;
+  record_latency(pull);
   // Recovery yields sooner than volumes, whose weights a false alarm would override.
   if (state == transport::QueueState::kMeasured) state = transport::QueueState::kConfirmed;
   network_window_.record_reply(pull.awaited_block_count_, /*shard_time=*/{}, state);
@@ -71,7 +92,8 @@ void PullPacer::release(Pull& pull) {
 }
 
 void PullPacer::schedule_next_pull() {
-  if (waiting_.empty() || outstanding_block_count_ >= kOutstandingBlockCountMax ||
+  if (awaited_block_count_ == 0) is_draining_ = false;
+  if (waiting_.empty() || is_draining_ || outstanding_block_count_ >= kOutstandingBlockCountMax ||
       is_network_window_full())
     return timer_.cancel();
   timers_.schedule(timer_, std::max({tag_.get_time(), pause_end_, timers_.get_time()}));
@@ -84,6 +106,7 @@ void PullPacer::send_next_pull() {
     pull.paced_block_count_ = std::min(pull.paced_block_count_, get_pull_block_count_max());
     pull.awaited_block_count_ = pull.paced_block_count_;
     pull.send_time_ = timers_.get_time();
+    pull.measures_base_latency_ = awaited_block_count_ == 0;
     awaited_block_count_ += pull.awaited_block_count_;
     network_window_.record_use(awaited_block_count_, timers_.get_time());
     if (is_limited_by_network()) network_window_.record_limit(awaited_block_count_);

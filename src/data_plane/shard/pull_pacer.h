@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "common/base/intrusive_list.h"
 #include "common/base/timer_queue.h"
 #include "data_plane/qos/rate_tag.h"
@@ -31,6 +33,7 @@ class PullPacer {
     std::uint32_t paced_block_count_ = 0;
     std::uint32_t awaited_block_count_ = 0;  // Requested, and not yet received.
     TimePoint send_time_;
+    bool measures_base_latency_ = false;
   };
 
   explicit PullPacer(TimerQueue& timers) : timers_(timers) {}
@@ -51,6 +54,8 @@ class PullPacer {
   void release(Pull& pull);
 
  private:
+  Duration get_reserved_latency_max() const;
+  void record_latency(const Pull& pull);
   std::uint32_t get_window_block_count() const;
   std::uint32_t get_pull_block_count_max() const;
   bool is_network_window_full() const;
@@ -61,7 +66,12 @@ class PullPacer {
   Timer timer_{[this] { send_next_pull(); }};
   qos::RateTag tag_;
   double reservation_iops_ = 0;
-  Duration reply_latency_{};  // A moving average, which is at most kReservedLatencyMax.
+  Duration reply_latency_{};  // A moving average of samples of at most get_reserved_latency_max.
+  // The latencies of the last two pulls that found no other one in the network.
+  std::array<Duration, 2> base_latencies_{};
+  // After this time, a reply above get_reserved_latency_max starts a drain.
+  TimePoint base_latency_expiry_;
+  bool is_draining_ = false;  // No pull is sent until all are answered.
   TimePoint pause_end_;
   IntrusiveList<Pull, Pull> waiting_;
   std::uint32_t outstanding_block_count_ = 0;

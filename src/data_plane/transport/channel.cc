@@ -105,21 +105,24 @@ QueueState Channel::get_queue_state() const { return connection_->get_queue_stat
 
 void Channel::measure_queue(unsigned repeat_count) { connection_->measure_queue(repeat_count); }
 
-bool Channel::admits_request(qos::Priority priority, std::uint32_t block_count) const {
+bool Channel::admits_request(qos::Priority priority, std::uint32_t block_count,
+                             bool is_reserved) const {
   return has_credit() &&
-         (has_p99_budget(priority, block_count) || fits_startup_window(priority, block_count));
+         (has_p99_budget(priority, block_count) ||
+          fits_startup_window(block_count, is_reserved || priority != qos::Priority::kBulk));
 }
 
 // Whatever queue others cause, the window carries twice the reservation, all of which may go to
-// this stripe. Bulk requests get only the stripe's share, since no rate bounds them.
-bool Channel::fits_startup_window(qos::Priority priority, std::uint32_t block_count) const {
+// this stripe. Requests above the reservation get only the stripe's share, since no rate bounds
+// them.
+bool Channel::fits_startup_window(std::uint32_t block_count, bool is_reserved) const {
   const std::uint32_t window = startup_window_.get_block_count();
   if (used_credit_ < wire::kCreditWindowMin || used_credit_ + block_count <= window ||
       window >= credit_window_ || pool_.skips_startup_window())
     return true;
   const wire::Capability& capability = target_.capability;
   const double seconds = (get_round_trip() + kReservedShardTime) / 1.0s;
-  const std::uint32_t share_count = priority == qos::Priority::kBulk ? capability.stripe_count : 1;
+  const std::uint32_t share_count = is_reserved ? 1 : capability.stripe_count;
   return used_credit_ * share_count < 2 * seconds * capability.qos.reservation_iops;
 }
 
@@ -158,7 +161,7 @@ void Channel::transmit(wire::FrameHeader header, std::initializer_list<Bytes> bo
   startup_window_.record_use(used_credit_, pool_.get_timers().get_time());
   // The window must also grow for the bulk requests that may follow a conforming one.
   if (has_p99_budget(header.priority, header.credit) ||
-      fits_startup_window(qos::Priority::kBulk, header.credit))
+      fits_startup_window(header.credit, /*is_reserved=*/false))
     return;
   startup_window_.record_limit(used_credit_);
   measure_queue();

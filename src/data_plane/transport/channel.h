@@ -67,7 +67,7 @@ class Channel : public ListNode<Channel> {
   void measure_queue(unsigned repeat_count = 0);
   bool has_credit() const { return is_open_ && used_credit_ < credit_window_ && !is_draining(); }
   // Whether the StartupWindow also admits a read or a write. It admits any that has a p99 budget.
-  bool admits_request(qos::Priority priority, std::uint32_t block_count) const;
+  bool admits_request(qos::Priority priority, std::uint32_t block_count, bool is_reserved) const;
 
   // Requires is_open(). The caller checks has_credit() before a request that moves data.
   // `data` must not change afterwards.
@@ -86,7 +86,7 @@ class Channel : public ListNode<Channel> {
   void handle_disconnect();
   void reset();
   void classify_request(const wire::FrameHeader& header);
-  bool fits_startup_window(qos::Priority priority, std::uint32_t block_count) const;
+  bool fits_startup_window(std::uint32_t block_count, bool is_reserved) const;
   bool is_draining() const;
   void move_if_drained();
   void cancel_move();

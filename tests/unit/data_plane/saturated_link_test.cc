@@ -149,7 +149,18 @@ TEST_F(SaturatedLinkTest, ReadsKeepTheirBudgetWhenExportsStart) {
   EXPECT_LE(measure_read_p99_us(500ms), kBudget / 1us);
 }
 
-// Each import always has one request in flight, whose two copies occupy this link for 1 ms.
+// The two copies of a whole request occupy this link for 1 ms.
+TEST_F(SaturatedLinkTest, ReadsKeepTheirBudgetOnAGigabitLinkOnceTheImportsHaveCongestionWindows) {
+  start_imports(/*read_share=*/0, 125'000'000);
+  cluster_.loop.run_for(500ms);
+  for (LoadedVolume& volume : volumes_) volume.take_result();
+  EXPECT_LE(measure_read_p99_us(4s), kBudget / 1us);
+  std::uint64_t write_count = 0;
+  for (LoadedVolume& volume : volumes_) write_count += volume.take_result().write_latencies.size();
+  EXPECT_GE(2 * write_count * kChunkBytes, 0.9 * 4 * 125'000'000);
+}
+
+// Until its window has shrunk, an import has one whole request in flight for each stripe.
 TEST_F(SaturatedLinkTest, ReadsKeepTheirBudgetBesideImportsOnAGigabitLink) {
   start_imports(/*read_share=*/0, 125'000'000);
   const std::int64_t p99_us = measure_read_p99_us(2s);
@@ -161,10 +172,10 @@ TEST_F(SaturatedLinkTest, RecoveryGetsItsReservationBesideImportsOnAGigabitLink)
   EXPECT_GE(measure_recovery_iops(3000, /*import_count=*/6), 3000);
 }
 
-// A pull takes about 50 ms.
+// A pull takes over 100 ms.
 TEST_F(SaturatedLinkTest, RecoveryGetsItsReservationBehindTheQueueOfManyImports) {
   const std::uint64_t iops = measure_recovery_iops(1500, /*import_count=*/24);
-  test::expect_known_issue([&] { EXPECT_GE(iops, 1500); });
+  EXPECT_GE(iops, 1500);
 }
 
 // The requests that make up for the stall exceed the arrival curve, and are bulk.
@@ -172,18 +183,18 @@ TEST_F(SaturatedLinkTest, VolumeGetsItsReservationAfterAStallBesideImports) {
   const std::uint64_t iops = measure_lowest_iops(
       {.rate_iops = 0.95 * kReservationIops / kChunkBlockCount, .request_bytes = kChunkBytes},
       500ms);
-  test::expect_known_issue([&] { EXPECT_GE(iops, kReservationIops); });
+  EXPECT_GE(iops, kReservationIops);
 }
 
 TEST_F(SaturatedLinkTest, DeepQueueToOneStripeGetsItsReservationBesideImports) {
   const std::uint64_t iops =
       measure_lowest_iops({.depth = 256, .request_bytes = kChunkBytes, .stripe_index = 0});
-  test::expect_known_issue([&] { EXPECT_GE(iops, kReservationIops); });
+  EXPECT_GE(iops, kReservationIops);
 }
 
 TEST_F(SaturatedLinkTest, DeepQueueOfSmallRequestsGetsItsReservationBesideImports) {
   const std::uint64_t iops = measure_lowest_iops({.depth = 2048, .read_share = 0.7});
-  test::expect_known_issue([&] { EXPECT_GE(iops, kReservationIops); });
+  EXPECT_GE(iops, kReservationIops);
 }
 
 // A working set of one chunk is in one stripe.
