@@ -47,6 +47,12 @@ reserved part of an overloading volume has 30 ms.
 The first version passed every unit test, and refused a fifth of a well-behaved volume's requests in `tests/faults/run_load.py`. On its slow
 devices a burst of 64 takes over 10 ms. That counted as a standing queue, which still held at the next burst.
 
+**The detection lapsed.** Later changes of the transport moved the longest read to 55 to 72 ms. The refusals kept the queue just below
+10 ms, so the detection ended every 200 ms, and the backlog doubled until the next. A failover at that moment added its own
+wait. Now a refusal prolongs the detection while 5 ms of queue remain and the volume has no bulk request: 41 ms in each of 60
+runs. Without the first condition, a volume on media with a latency of 15 ms was refused half of its requests for ever
+(`BusyTest.RefusalsWithinTheReservationEndWithTheOverload`).
+
 The same detection bounds small writes that [straddle two blocks](bug-partial-block-writes-miss-reservation.md).
 
 **Cost.** A library client within its reservation can now get `busy` on overloaded shards. On a shard ten times too slow, volumes

@@ -37,6 +37,8 @@ struct EngineContext {
   qos::SelectableScheduler scheduler{qos::SchedulerRole::kClient};
   // Since then, the scheduler has had more slices than the core can issue.
   TimePoint saturation_start = kNever;
+  // The sum of the long gaps between polls, in which replies may have waited in the sockets.
+  Duration unpolled_time{};
   // Pipelines that may have a piece to schedule. A submission does not know the time.
   IntrusiveList<RequestPipeline, RequestPipeline> woken_pipelines;
   ObjectPool<PendingRequest> requests;

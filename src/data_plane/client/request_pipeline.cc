@@ -182,6 +182,7 @@ Status RequestPipeline::submit(Request& request) {
   if (!is_valid(request)) return {StatusCode::kInvalidArgument};
   if (const Status status = check_backlog(request); !status.is_ok()) {
     accounting_.record_busy();
+    if (bulk_count_ == 0) standing_queue_.record_refusal(context_.core.get_time());
     // The curve measures the offered load.
     arrival_curve_.record_request(count_blocks(layout, request), is_small(request),
                                   context_.core.get_time());
@@ -325,6 +326,7 @@ void RequestPipeline::record_arrivals() {
   while (next != queued_.begin() && !std::prev(next)->timeline.has_arrived()) --next;
   for (; next != queued_.end(); ++next) {
     accounting_.record_arrival(next->timeline);
+    next->arrival_unpolled_time = context_.unpolled_time;
     next->is_conforming = arrival_curve_.record_request(
         count_blocks(layout, next->request), is_small(next->request), context_.core.get_time());
     if (next->is_conforming) context_.core.request_short_steps();
@@ -471,8 +473,12 @@ void RequestPipeline::update_backlog_limit(const PendingRequest& completed) {
   backlog_limit_.record_completion(completed.backlog_block_count,
                                    estimate_queue_time(oldest) - failover_time, now);
   if (&oldest != &completed.timeline) return;
-  standing_queue_.record_completion(request_count_, oldest.arrival_time,
-                                    estimate_queue_time(oldest, media_time_) - failover_time, now);
+  // A refusal would not shorten the wait for a program that polls rarely.
+  const Duration unpolled_time = context_.unpolled_time - completed.arrival_unpolled_time;
+  const Duration queue_time = estimate_queue_time(oldest, media_time_) - failover_time;
+  standing_queue_.record_completion(
+      request_count_, oldest.arrival_time,
+      std::max(queue_time - unpolled_time, std::min(queue_time, oldest.times.shard_queue)), now);
 }
 
 void RequestPipeline::on_piece_completion(Piece& piece) {

@@ -16,6 +16,13 @@ class StandingQueueDetector {
     return now < detection_end_ && request_count >= kRequestCountMin;
   }
 
+  // The queue stays short only because of the refusals, so each prolongs a detection while half of
+  // the queue remains. Call it only if all of the backlog conforms.
+  void record_refusal(TimePoint now) {
+    if (now < detection_end_ && queue_time_ > kQueueTimeMax / 2)
+      detection_end_ = now + kDetectionDuration;
+  }
+
   // Call it when the oldest of `request_count` requests completes. `queue_time` is its latency
   // without the media, failovers and the volume's own caps.
   void record_completion(std::uint32_t request_count, TimePoint arrival_time, Duration queue_time,

@@ -117,6 +117,78 @@ TEST(BusyTest, BurstsWithinTheReservationAreSparedOnSlowShards) {
   client.wait_for_requests();
 }
 
+// With this latency in the media, the volume always has more than 32 incomplete requests.
+TEST(BusyTest, RefusalsWithinTheReservationEndWithTheOverload) {
+  TestCluster cluster(std::uint64_t{256} << 20, 16 << 20,
+                      media::DeviceProfile{15ms, 15ms, 256, 1000 << 20});
+  TestClient client{
+      cluster, TestCluster::make_lease(3, {.reservation_iops = 5000}), {.bounds_latency = true}};
+  client.run(Operation::kWrite, 0, 3 * kChunkBytes, 1);
+  const auto count_refusals = [&](std::uint64_t link_bytes_per_second) {
+    cluster.network.set_options({.link_bytes_per_second = link_bytes_per_second});
+    int count = 0;
+    for (std::uint64_t index = 0; index < 4000; ++index) {
+      count +=
+          client.submit(Operation::kRead, index % 48 * kBlockBytes, kBlockBytes).is_ok() ? 0 : 1;
+      cluster.loop.run_for(250us);
+    }
+    return count;
+  };
+  EXPECT_GT(count_refusals(/*link_bytes_per_second=*/5'000'000), 0);
+  count_refusals(/*link_bytes_per_second=*/0);
+  EXPECT_EQ(count_refusals(/*link_bytes_per_second=*/0), 0);
+  client.wait_for_requests();
+}
+
+// The replies wait in the sockets until the next poll, which follows the next burst.
+TEST(BusyTest, VolumeWithinItsReservationIsSparedIfItsProgramPollsRarely) {
+  TestCluster cluster;
+  TestClient client{
+      cluster, TestCluster::make_lease(3, {.reservation_iops = 8000}), {.bounds_latency = true}};
+  for (std::uint64_t index = 0; index < 60 * 64; ++index) {
+    ASSERT_TRUE(client.submit(Operation::kWrite, index % 1000 * kChunkBytes, kBlockBytes).is_ok())
+        << index;
+    if (index % 64 != 63) continue;
+    client.get_process().set_paused(false);
+    cluster.loop.run_for(20us);
+    client.get_process().set_paused(true);
+    cluster.loop.run_for(16ms);
+  }
+  client.get_process().set_paused(false);
+  client.wait_for_requests();
+}
+
+// Appends bursts of 64 records of 64 bytes for 2 s. Each waits for the previous one of its block.
+Outcome append_records(Duration burst_interval) {
+  TestCluster cluster;
+  cluster.network.set_options({.latency = {25us, 25us, 0}});
+  for (std::uint32_t index = 0; index < 3; ++index)
+    cluster.get_node(index).device.set_options({.latency = {60us, 60us, 0}});
+  TestClient client{
+      cluster, TestCluster::make_lease(3, {.reservation_iops = 8000}), {.bounds_latency = true}};
+  std::vector<TimePoint> submission_times;
+  for (std::int64_t index = 0; index < 2s / burst_interval; ++index) {
+    for (std::uint64_t count = 0; count < 64; ++count) {
+      if (client.submit(Operation::kWrite, submission_times.size() % 64 * 64, 64).is_ok())
+        submission_times.push_back(cluster.loop.get_time());
+    }
+    cluster.loop.run_for(burst_interval);
+  }
+  client.wait_for_requests();
+  Outcome outcome{.busy_count = client.get_volume().get_statistics().busy_count};
+  for (std::size_t index = 0; index < submission_times.size(); ++index) {
+    outcome.longest_latency = std::max(
+        outcome.longest_latency, client.requests[index].completion_time - submission_times[index]);
+  }
+  return outcome;
+}
+
+// A burst takes 16 ms.
+TEST(BusyTest, WritesToOneBlockAreRefusedOnlyIfTheyArriveFasterThanTheyComplete) {
+  EXPECT_EQ(append_records(/*burst_interval=*/18ms).busy_count, 0);
+  EXPECT_LT(append_records(/*burst_interval=*/10ms).longest_latency / 1ms, 50);
+}
+
 TEST(BusyTest, VolumeAboveItsReservationStillGetsItAtAHighLatency) {
   TestCluster cluster;
   TestClient client{

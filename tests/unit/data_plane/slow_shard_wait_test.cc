@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known_issue.h"
 #include "unit/data_plane/loaded_volume.h"
 
 namespace keel::data_plane_test {
@@ -49,8 +48,7 @@ TEST(SlowShardWaitTest, VolumeWithinItsReservationWaitsBriefly) {
   Duration wait_max{};
   for (const double rate_iops : {7900, 7950, 8000, 8050, 8100})
     wait_max = std::max(wait_max, measure_longest_read(10'000, rate_iops));
-  EXPECT_LE(wait_max / 1ms, 4 * kWaitMax / 1ms);
-  test::allow_known_issue([&] { EXPECT_LE(wait_max / 1ms, kWaitMax / 1ms); });
+  EXPECT_LE(wait_max / 1ms, kWaitMax / 1ms);
 }
 
 }  // namespace
