@@ -40,15 +40,20 @@ After a rollback only the lease shows that the socket is the same, so a forced a
 |---|---|
 | Outside the agent's PID namespace | It has the process ID 0, and counts as running until a reboot or `--allow-reconnect` |
 | Of another user, which the service's `ProtectProc=invisible` hides | Found by reading: the packaged agent thus missed every such QEMU. It now tests the ID with signal 0, so a reused ID can cause a needless refusal. No test runs under that setting |
-| Not yet reconnected after the agent's restart | The agent saves its connected processes four times a second, less often if the scan takes over 2.5 ms of CPU time, and at its stop. The next agent counts them until they reconnect or end |
+| Not yet reconnected after the agent's restart | The agent records each process before it answers it. A scan removes those that have disconnected: four times a second, less often if it takes over 2.5 ms of CPU time, and at the stop. The next agent counts the rest until they reconnect or end |
 
 A model that tested this found scans 12 s apart (`client_scan_waits_for_controller`): their thread also asked a hung controller for the sizes of
 standbys, and their period grew with the time of an fsync. The sizes have their own thread now, and the period depends on CPU time.
 `test_clients_are_recorded_while_a_standby_waits_for_a_controller` shows the first.
 
-A client that connected between the last scan and a crash stays unknown. Saving before each handshake would close that, but makes every connection
-wait for a disk, and fail on a full one.
+At first only the scan recorded clients, so one that connected between the last scan and a crash stayed unknown. Saving the list before each handshake
+was rejected, because every connection would wait for two fsyncs. But the record need not survive a reboot, which ends the client too. So each client is now
+an empty file without an fsync, and `RecordingListener` holds a new connection until another thread has created it. That costs a connection two thread wake-ups,
+a read of `/proc` and a file's creation. A store into a mapped file would need no thread, but its page fault can block the core.
+
+If the creation fails, or takes over 2 s, the agent serves the client anyway, and each scan tries again. Otherwise a full or hung state directory would stop every
+guest that connects. Such a client is unknown after a crash.
 
 ## Tests
 
-`test_former_clients.py` and `ClientProcessTest`.
+`test_former_clients.py`, `ClientProcessTest` and `RecordingListenerTest`.

@@ -18,6 +18,18 @@ connection.connect(sys.argv[1])
 print(flush=True)
 signal.pause()
 """
+# Kills the agent as soon as that has answered. The request is vhost-user's GET_FEATURES.
+KILLING_CLIENT_SCRIPT = """
+import os, signal, socket, struct, sys
+connection = socket.socket(socket.AF_UNIX)
+connection.connect(sys.argv[1])
+if sys.argv[1].endswith(".vblk"):
+    connection.sendall(struct.pack("<III", 1, 1, 0))
+assert connection.recv(1)
+os.kill(int(sys.argv[2]), signal.SIGKILL)
+print("killed", flush=True)
+signal.pause()
+"""
 
 
 @pytest.fixture
@@ -32,10 +44,14 @@ def start_client(cluster, start_process):
     return start
 
 
-def wait_until_recorded(cluster, client):
-    wait_until(lambda: any(f'"process_id":{client.pid},' in path.read_text()
-                           for path in cluster.directory.glob("agent/**/connected-clients")),
-               "the agent has recorded the client")
+def is_recorded(cluster, client):
+    return any(cluster.directory.glob(f"agent/state/clients/*_{client.pid}_*"))
+
+
+def check_record_ends_with_client(cluster, client):
+    wait_until(lambda: is_recorded(cluster, client), "the agent has recorded the client")
+    client.kill()
+    wait_until(lambda: not is_recorded(cluster, client), "a scan has removed the client")
 
 
 def check_attach_is_refused(cluster, client, *flags):
@@ -142,7 +158,6 @@ def test_attach_is_refused_for_a_client_that_has_yet_to_reconnect(
         cluster, start_client, run_on_second_host):
     cluster.create_volume("data", "1MiB")
     client = start_client()
-    wait_until_recorded(cluster, client)
     cluster.run_dev("kill", "agent")
     run_on_second_host("volume", "attach", "data", "--force")
     cluster.run_dev("start", "agent")
@@ -151,6 +166,20 @@ def test_attach_is_refused_for_a_client_that_has_yet_to_reconnect(
     client.kill()
     client.wait()
     cluster.attach_volume("data", "--force")
+
+
+@pytest.mark.parametrize("flags", [[], ["--vhost"]], ids=["nbd", "vhost"])
+def test_attach_is_refused_for_a_client_that_connected_just_before_a_crash(
+        cluster, start_process, run_on_second_host, flags):
+    cluster.create_volume("data", "1MiB")
+    path = cluster.attach_volume("data", *flags).rpartition("=")[2]
+    client = start_process(sys.executable, "-c", KILLING_CLIENT_SCRIPT, path,
+                           str(cluster.get_processes()["agent"]["pid"]), stdout=subprocess.PIPE)
+    assert client.stdout.readline()
+    cluster.run_dev("kill", "agent")
+    run_on_second_host("volume", "attach", "data", "--force")
+    cluster.run_dev("start", "agent")
+    check_attach_is_refused(cluster, client, "--force", *flags)
 
 
 def test_clients_are_recorded_while_a_standby_waits_for_a_controller(
@@ -163,7 +192,8 @@ def test_clients_are_recorded_while_a_standby_waits_for_a_controller(
     cluster.run_dev("pause", "controller-0")
     start_time = time.monotonic()
     for _ in range(8):
-        wait_until_recorded(cluster, start_process(sys.executable, "-c", CLIENT_SCRIPT, path))
+        client = start_process(sys.executable, "-c", CLIENT_SCRIPT, path)
+        check_record_ends_with_client(cluster, client)
     duration_seconds = time.monotonic() - start_time
     cluster.run_dev("resume", "controller-0")
     assert duration_seconds < 45  # A call to the paused controller takes over 6 s.

@@ -143,6 +143,7 @@ AttachmentManager::AttachmentManager(const AgentConfig& config)
       cores_(start_cores(config)),
       admission_(cores_.size(), config.core_capacity_iops),
       descriptor_store_(config.socket_directory),
+      export_environment_{.client_recorder = ClientRecorder{connected_clients_}},
       control_client_({.controller_urls = config.controller_access.controller_urls,
                        .token = config.controller_access.token,
                        .ca_file = config.controller_access.ca_file}),
@@ -440,9 +441,12 @@ void AttachmentManager::check_former_clients(const VolumeName& volume_name, Volu
 std::vector<ClientProcess> AttachmentManager::list_clients(const Attachment& attachment) const {
   std::vector<ClientProcess> processes =
       connected_clients_.list_awaited_clients(attachment.get_record());
-  if (attachment.get_info().value_or(AttachmentInfo{}).connection_count > 0)
+  // connection_count omits a connection that waits in the RecordingListener.
+  if (connected_clients_.has_clients(attachment.get_volume_id()) ||
+      attachment.get_info().value_or(AttachmentInfo{}).connection_count > 0) {
     std::ranges::move(list_client_processes()[get_export_path(attachment)],
                       std::back_inserter(processes));
+  }
   return processes;
 }
 
@@ -452,15 +456,17 @@ std::filesystem::path AttachmentManager::get_export_path(const Attachment& attac
 }
 
 void AttachmentManager::save_connected_clients(bool is_final) {
-  auto processes = list_client_processes();
-  std::vector<DisconnectedClient> clients;
-  for (const std::shared_ptr<Attachment>& attachment : get_attachments()) {
-    const AttachmentRecord& record = attachment->get_record();
-    if (record.is_read_only) continue;
-    for (const ClientProcess& process : processes[get_export_path(*attachment)])
-      clients.push_back({record.volume_id, record.lineage_id, record.protocol, process});
-  }
-  connected_clients_.save_clients(std::move(clients), is_final);
+  const auto scan_clients = [this] {
+    auto processes = list_client_processes();
+    ConnectedClients::ClientSet clients;
+    for (const std::shared_ptr<Attachment>& attachment : get_attachments()) {
+      if (attachment->get_record().is_read_only) continue;
+      for (const ClientProcess& process : processes[get_export_path(*attachment)])
+        clients.insert({attachment->get_volume_id(), process});
+    }
+    return clients;
+  };
+  connected_clients_.update_clients(scan_clients, is_final);
 }
 
 void AttachmentManager::record_disconnected_clients(const Attachment& attachment) {

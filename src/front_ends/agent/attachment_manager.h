@@ -15,6 +15,7 @@
 #include "front_ends/agent/attachment.h"
 #include "front_ends/agent/connected_clients.h"
 #include "front_ends/agent/core_admission.h"
+#include "front_ends/agent/disconnected_clients.h"
 #include "front_ends/agent/lease_client.h"
 #include "front_ends/agent/tls/session.h"
 

@@ -77,6 +77,11 @@ bool ClientProcess::is_running() const {
   return status && status->start_time == start_time;
 }
 
+std::optional<ClientProcess> find_client_process(pid_t process_id) {
+  const auto status = process_id == getpid() ? std::nullopt : read_process_status(process_id);
+  return status ? std::optional{ClientProcess{process_id, status->start_time}} : std::nullopt;
+}
+
 std::vector<pid_t> list_ancestor_ids() {
   std::vector<pid_t> ids;
   for (pid_t id = getpid(); id > 0;
@@ -91,10 +96,8 @@ std::map<std::filesystem::path, std::vector<ClientProcess>> list_client_processe
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", ignored)) {
     const auto peer = find_peer(std::stoi(entry.path().filename()));
-    if (!peer || peer->second == getpid())
-      continue;  // A relay for TCP, whose key ends with the attachment.
-    if (const auto status = read_process_status(peer->second))
-      processes[peer->first].push_back({peer->second, status->start_time});
+    if (const auto process = peer ? find_client_process(peer->second) : std::nullopt)
+      processes[peer->first].push_back(*process);
   }
   return processes;
 }

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,10 +16,14 @@ struct ClientProcess {
   pid_t process_id = 0;    // Zero outside this PID namespace. It then runs until a reboot.
   std::string start_time;  // With the identifier of the boot.
 
-  bool operator==(const ClientProcess&) const = default;
+  auto operator<=>(const ClientProcess&) const = default;
 
   bool is_running() const;
 };
+
+// Returns nothing for a process that has exited, and for this one: it only connects as a relay for
+// TCP, whose key ends with the attachment.
+std::optional<ClientProcess> find_client_process(pid_t process_id);
 
 // Returns the identifiers of this process and of its ancestors, up to the first hidden one.
 std::vector<pid_t> list_ancestor_ids();

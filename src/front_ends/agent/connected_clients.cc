@@ -1,32 +1,79 @@
 #include "front_ends/agent/connected_clients.h"
 
-#include <absl/algorithm/container.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "common/logging/log.h"
+#include "front_ends/agent/export_address.h"
 
 namespace keel::agent {
+namespace {
+
+ConnectedClients::ClientSet load_clients(const std::filesystem::path& directory) {
+  ConnectedClients::ClientSet clients;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, ignored)) {
+    const std::vector<std::string> fields = absl::StrSplit(entry.path().filename().string(), '_');
+    const std::optional<VolumeId> volume_id = parse_identity(fields[0]);
+    pid_t process_id = 0;
+    if (fields.size() == 3 && volume_id && absl::SimpleAtoi(fields[1], &process_id))
+      clients.insert({*volume_id, {process_id, fields[2]}});
+  }
+  return clients;
+}
+
+}  // namespace
 
 ConnectedClients::ConnectedClients(const std::filesystem::path& state_directory)
-    : path_(state_directory / "connected-clients"),
-      saved_clients_(load_client_list(path_)),
+    : directory_(state_directory / "clients"),
+      saved_clients_(load_clients(directory_)),
       awaited_clients_(saved_clients_) {}
 
-void ConnectedClients::save_clients(std::vector<DisconnectedClient> clients, bool is_final) {
+void ConnectedClients::add_client(const ConnectedClient& client) {
   const std::lock_guard lock(mutex_);
+  recent_clients_.insert(client);
+  save_client(client);
+}
+
+void ConnectedClients::update_clients(absl::FunctionRef<ClientSet()> scan_clients, bool is_final) {
+  const std::lock_guard scan_lock(scan_mutex_);
   if (is_final_) return;
   is_final_ = is_final;
-  std::erase_if(awaited_clients_, [&](const DisconnectedClient& client) {
-    return absl::c_linear_search(clients, client) || !client.process.is_running();
+  std::unique_lock lock(mutex_);
+  recent_clients_.clear();
+  lock.unlock();
+  const ClientSet clients = scan_clients();
+  lock.lock();
+  std::erase_if(awaited_clients_, [&](const ConnectedClient& client) {
+    return clients.contains(client) || !client.process.is_running();
   });
-  clients.insert(clients.end(), awaited_clients_.begin(), awaited_clients_.end());
-  if (clients == saved_clients_) return;
-  saved_clients_ = std::move(clients);
-  save_client_list(path_, saved_clients_);
+  std::erase_if(saved_clients_, [&](const ConnectedClient& client) {
+    if (clients.contains(client) || recent_clients_.contains(client) ||
+        awaited_clients_.contains(client)) {
+      return false;
+    }
+    std::error_code error;
+    remove(get_path(client), error);
+    return !error;
+  });
+  for (const ConnectedClient& client : clients) save_client(client);
+}
+
+bool ConnectedClients::has_clients(VolumeId volume_id) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::count(saved_clients_, volume_id, &ConnectedClient::volume_id) > 0;
 }
 
 std::vector<ClientProcess> ConnectedClients::list_awaited_clients(
     const AttachmentRecord& record) const {
   const std::lock_guard lock(mutex_);
   std::vector<ClientProcess> processes;
-  for (const DisconnectedClient& client : awaited_clients_) {
+  for (const ConnectedClient& client : awaited_clients_) {
     if (client.volume_id == record.volume_id && client.process.is_running())
       processes.push_back(client.process);
   }
@@ -35,9 +82,31 @@ std::vector<ClientProcess> ConnectedClients::list_awaited_clients(
 
 void ConnectedClients::remove_awaited_clients(const AttachmentRecord& record) {
   const std::lock_guard lock(mutex_);
-  std::erase_if(awaited_clients_, [&](const DisconnectedClient& client) {
+  std::erase_if(awaited_clients_, [&](const ConnectedClient& client) {
     return client.volume_id == record.volume_id;
   });
+}
+
+// Each scan repeats a creation that has failed.
+void ConnectedClients::save_client(const ConnectedClient& client) {
+  if (saved_clients_.contains(client)) return;
+  mkdir(directory_.c_str(), S_IRWXU);
+  const std::filesystem::path path = get_path(client);
+  const reactor::FileDescriptor file{
+      open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR)};
+  if (file.is_valid()) {
+    saved_clients_.insert(client);
+    has_failed_ = false;
+  } else if (!std::exchange(has_failed_, true)) {
+    const std::string error = std::generic_category().message(errno);
+    logging::log_warning("cannot record a connected client",
+                         {{"path", path.native()}, {"error", error}});
+  }
+}
+
+std::filesystem::path ConnectedClients::get_path(const ConnectedClient& client) const {
+  return directory_ / fmt::format("{}_{}_{}", format_identity(client.volume_id),
+                                  client.process.process_id, client.process.start_time);
 }
 
 }  // namespace keel::agent

@@ -1,29 +1,53 @@
 #pragma once
 
-#include <mutex>
+#include <absl/functional/function_ref.h>
 
-#include "front_ends/agent/disconnected_clients.h"
+#include <mutex>
+#include <set>
+
+#include "front_ends/agent/client_process.h"
+#include "front_ends/agent/state_store.h"
 
 namespace keel::agent {
 
-// Keeps the connected processes in a file, so that the next agent knows the clients that have yet
-// to reconnect to it. Thread-safe.
+struct ConnectedClient {
+  VolumeId volume_id{};
+  ClientProcess process;
+
+  auto operator<=>(const ConnectedClient&) const = default;
+};
+
+// Keeps an empty file for each connected process, so that the next agent knows the clients that
+// have yet to reconnect to it. The files need no fsync, because a reboot also ends the clients.
+// Thread-safe. It only logs the errors of the file system.
 class ConnectedClients {
  public:
+  using ClientSet = std::set<ConnectedClient>;
+
   explicit ConnectedClients(const std::filesystem::path& state_directory);
 
-  // `clients` are all that are connected now. After a call with `is_final`, later ones do nothing.
-  void save_clients(std::vector<DisconnectedClient> clients, bool is_final);
+  // Call it after the accept of the client's connection.
+  void add_client(const ConnectedClient& client);
+  // `scan_clients` returns all that are connected. After a call with `is_final`, later ones do
+  // nothing.
+  void update_clients(absl::FunctionRef<ClientSet()> scan_clients, bool is_final);
+  bool has_clients(VolumeId volume_id) const;
   // Returns the running clients of an earlier agent that have not reconnected.
   std::vector<ClientProcess> list_awaited_clients(const AttachmentRecord& record) const;
   void remove_awaited_clients(const AttachmentRecord& record);
 
  private:
-  const std::filesystem::path path_;
-  mutable std::mutex mutex_;
-  std::vector<DisconnectedClient> saved_clients_;
-  std::vector<DisconnectedClient> awaited_clients_;
+  void save_client(const ConnectedClient& client);
+  std::filesystem::path get_path(const ConnectedClient& client) const;
+
+  const std::filesystem::path directory_;
+  std::mutex scan_mutex_;  // Guards is_final_, and is locked before mutex_.
   bool is_final_ = false;
+  mutable std::mutex mutex_;
+  ClientSet saved_clients_;
+  ClientSet awaited_clients_;
+  ClientSet recent_clients_;  // Added since the start of the last scan, which may have missed them.
+  bool has_failed_ = false;   // The last creation of a file.
 };
 
 }  // namespace keel::agent

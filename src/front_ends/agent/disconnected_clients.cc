@@ -11,6 +11,9 @@ namespace keel::agent {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClientProcess, process_id, start_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DisconnectedClient, volume_id, lineage_id, protocol, process)
 
+namespace {
+
+// These two log the errors of the file, because a full state directory must not prevent a detach.
 std::vector<DisconnectedClient> load_client_list(const std::filesystem::path& path) try {
   if (!exists(path)) return {};
   return nlohmann::json::parse(config::read_text_file(path)).get<std::vector<DisconnectedClient>>();
@@ -26,6 +29,8 @@ void save_client_list(const std::filesystem::path& path,
 } catch (const Error& error) {
   logging::log_warning("cannot save the list of disconnected clients", {{"error", error.what()}});
 }
+
+}  // namespace
 
 DisconnectedClients::DisconnectedClients(const std::filesystem::path& state_directory)
     : path_(state_directory / "disconnected-clients"), clients_(load_client_list(path_)) {}

@@ -12,14 +12,7 @@ struct DisconnectedClient {
   VolumeId lineage_id{};
   Protocol protocol = Protocol::kNbd;
   ClientProcess process;
-
-  bool operator==(const DisconnectedClient&) const = default;
 };
-
-// These two log the errors of the file, because a full state directory must not prevent a detach.
-std::vector<DisconnectedClient> load_client_list(const std::filesystem::path& path);
-void save_client_list(const std::filesystem::path& path,
-                      const std::vector<DisconnectedClient>& clients);
 
 // The running processes that a forced detach has disconnected. To them it looks like a restart of
 // the agent, so they would reconnect to the volume's next export. Thread-safe.

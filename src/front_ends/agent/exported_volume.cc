@@ -33,8 +33,14 @@ ExportedVolume::ExportedVolume(Core& core, CoreBooking booking, const Attachment
             .tenant = record.tenant,
             .size_bytes = record.size_bytes,
             .core_index = core.get_index()} {
-  std::unique_ptr<io::Listener> listener =
-      core.get_reactor().adopt_listener(std::move(descriptors.listener));
+  std::unique_ptr<io::Listener> listener;
+  if (record.is_read_only) {
+    listener = core.get_reactor().adopt_listener(std::move(descriptors.listener));
+  } else {
+    listener = std::make_unique<RecordingListener>(
+        core.get_reactor(), core.get_server().get_timers(), environment.client_recorder,
+        record.volume_id, std::move(descriptors.listener));
+  }
   nbd::Volume& volume = *this;
   if (record.protocol == Protocol::kNbd) {
     info_.uri = format_uri(descriptors.socket_path);

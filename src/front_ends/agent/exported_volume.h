@@ -11,6 +11,7 @@
 #include "front_ends/agent/core_admission.h"
 #include "front_ends/agent/descriptor_store.h"
 #include "front_ends/agent/event_log.h"
+#include "front_ends/agent/recording_listener.h"
 #include "front_ends/agent/state_store.h"
 #include "front_ends/agent/volume_sample.h"
 #include "front_ends/nbd/volume.h"
@@ -21,6 +22,7 @@ namespace keel::agent {
 
 // What all exports of an agent share.
 struct ExportEnvironment {
+  ClientRecorder client_recorder;
   vhost::Unmapper unmapper{};
   EventLog event_log{};
 };
