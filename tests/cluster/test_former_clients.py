@@ -102,6 +102,16 @@ def test_fenced_client_continues_only_with_permission(cluster, start_client, run
     cluster.attach_volume("data", "--force", "--allow-reconnect")
 
 
+def test_permission_ends_with_its_attachment_although_the_client_has_not_reconnected(
+        cluster, start_client, run_on_second_host):
+    cluster.create_volume("data", "1MiB")
+    client = start_client()
+    cluster.detach_volume("data")
+    cluster.attach_volume("data", "--allow-reconnect")
+    run_on_second_host("volume", "attach", "data", "--force")
+    check_attach_is_refused(cluster, client, "--force")
+
+
 def test_refusal_outlasts_an_attach_with_the_other_protocol(
         cluster, start_client, run_on_second_host):
     cluster.create_volume("data", "1MiB")

@@ -401,8 +401,7 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
   }
   close_attachment(lease.volume_id);
   close_predecessors(lease);
-  disconnected_clients_.remove_clients(lease.lineage_id.value_or(lease.volume_id),
-                                       options.protocol);
+  admit_former_clients(lease, options.protocol);
   std::shared_ptr<Attachment> attachment = export_lease(lease, std::move(booking));
   for (const VolumeId deleted_id : recorded_ids) {
     if (deleted_id == lease.volume_id) continue;
@@ -436,6 +435,16 @@ void AttachmentManager::check_former_clients(const VolumeName& volume_name, Volu
                     "and overwrite later data; end it, {} use --allow-reconnect",
                     client, to_string(volume_name), process.process_id == 0 ? "and then" : "or"));
   }
+}
+
+// An idle NBD client reconnects only at its next request, which can follow this attachment's end.
+void AttachmentManager::admit_former_clients(const wire::Lease& lease, Protocol protocol) {
+  const VolumeId lineage_id = lease.lineage_id.value_or(lease.volume_id);
+  for (const ClientProcess& process : disconnected_clients_.list_clients(lineage_id, protocol)) {
+    // The end of a process outside the PID namespace is invisible, so it would be awaited for ever.
+    if (process.process_id != 0) connected_clients_.add_awaited_client({lease.volume_id, process});
+  }
+  disconnected_clients_.remove_clients(lineage_id, protocol);
 }
 
 std::vector<ClientProcess> AttachmentManager::list_clients(const Attachment& attachment) const {

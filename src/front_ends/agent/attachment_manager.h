@@ -66,7 +66,9 @@ class AttachmentManager {
   // also be the lineage's.
   void check_former_clients(const VolumeName& volume_name, VolumeId volume_id,
                             const AttachOptions& options) const;
-  // Includes those that have yet to reconnect after a restart of the agent.
+  // Makes them clients of the attachment that gets `lease`.
+  void admit_former_clients(const wire::Lease& lease, Protocol protocol);
+  // Includes those that have yet to reconnect.
   std::vector<ClientProcess> list_clients(const Attachment& attachment) const;
   std::filesystem::path get_export_path(const Attachment& attachment) const;
   void save_connected_clients(bool is_final);

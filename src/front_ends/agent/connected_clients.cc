@@ -36,7 +36,14 @@ ConnectedClients::ConnectedClients(const std::filesystem::path& state_directory)
 
 void ConnectedClients::add_client(const ConnectedClient& client) {
   const std::lock_guard lock(mutex_);
+  awaited_clients_.erase(client);
   recent_clients_.insert(client);
+  save_client(client);
+}
+
+void ConnectedClients::add_awaited_client(const ConnectedClient& client) {
+  const std::lock_guard lock(mutex_);
+  awaited_clients_.insert(client);
   save_client(client);
 }
 

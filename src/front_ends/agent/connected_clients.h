@@ -32,7 +32,9 @@ class ConnectedClients {
   // nothing.
   void update_clients(absl::FunctionRef<ClientSet()> scan_clients, bool is_final);
   bool has_clients(VolumeId volume_id) const;
-  // Returns the running clients of an earlier agent that have not reconnected.
+  // For a client of an earlier attachment, which may reconnect to this one.
+  void add_awaited_client(const ConnectedClient& client);
+  // Returns the running clients of an earlier agent or attachment that have not reconnected.
   std::vector<ClientProcess> list_awaited_clients(const AttachmentRecord& record) const;
   void remove_awaited_clients(const AttachmentRecord& record);
 

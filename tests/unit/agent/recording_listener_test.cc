@@ -29,8 +29,9 @@ class RecordingListenerTest : public testing::Test, private io::SocketObserver {
   }
   void run_iteration() {
     reactor_.run_once(0s);
-    if (!std::exchange(is_readable_, false)) return;
-    if (listener_->accept() != nullptr) ++accepted_count_;
+    while (std::exchange(is_readable_, false)) {
+      if (listener_->accept() != nullptr) ++accepted_count_;
+    }
   }
 
   test::TemporaryDirectory directory_{"/tmp"};
