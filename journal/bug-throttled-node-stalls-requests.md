@@ -1,7 +1,7 @@
 # One node with a throttled link stalls requests for over 10 s
 
-Script: `throttled_node_stalls_requests`, found by a model that tested network faults. The regression is fixed. An older
-part is **open**.
+Script: `throttled_node_stalls_requests`, found by a model that tested network faults. It had two causes: a regression,
+and an older one.
 
 nftables dropped what exceeded 100 kB/s to and from one of four nodes. Requests then waited 11 to 16 s, and a volume
 completed 33 requests a second. With the node cut off entirely, it completed 257.
@@ -32,15 +32,34 @@ drops IP fragments, echoes excuse only about 0.1 s of a silence, so a lost segme
 **Test.** `ThrottledNodeTest.EchoesOfSmallProbesDoNotKeepTheNodeInItsPairs`, on a simulated link that drops large datagrams
 and delays each large segment by 200 ms. The longest request took 6.8 s without the fix, and now takes under 0.2 s.
 
-## What remains
+## The older part
 
-Only silence and a shard's own flags make a member unhealthy or slow. A slow connection does not, and its long round trips
-even lengthen its timeouts to 2.5 s. So padded probes that happen to pass still cost 1 to 3 s. If only TCP is limited,
-requests waited 13 s before the regression too, and 8 s with UDP blocked. An agent that restarted during the fault once
-made a request wait 20 s; five such runs with the fix took at most 1 s.
+**Cause.** Only silence and a shard's own flags made a member unhealthy or slow. A slow connection did not, and its long round
+trips even lengthened its timeouts to 2.5 s. That is probably why the table's variants that withdraw the excuse did not help.
 
-The table's variants that withdraw the excuse did not help reliably, probably because of those timeouts. Rating a
-connection as slow when its round trip far exceeds those of the other members was not tried. It would have to tell a
-throttled link from a distant node and from a queue that a volume's own writes cause.
+**Fix.** A connection measures the age of its oldest unanswered ping, which no other byte resets. From 0.7 s on, the holder
+rates the member as slow for 10 s, and so leaves it by the rules for a slow disk.
 
-`ThrottledNodeTest.NodeIsLeftOutIfOnlyItsStreamsAreThrottled` is the expected failure.
+| Not a slow link | How it is told apart |
+|---|---|
+| A lost segment | Two retransmission timeouts take 0.6 s |
+| A distant node | Its round trip is far below 0.7 s |
+| A queue at the holder's link, or everywhere | The age must be 8 times the delay of each other member |
+| An overloaded shard | Its silence allowance raises the limit by up to 2 s |
+| A stall of the holder | The age counts ticks of a timer |
+| A paused node | The age restarts while the shard is silent |
+
+| Longest request in the script, s | Before | Now |
+|---|---|---|
+| TCP and UDP limited | 1.1 to 3.0 | 0.5 to 0.7, 3 runs |
+| Only TCP limited | 13 | 0.7, 3 runs |
+| TCP limited, UDP blocked | 8 | 0.1 to 1.2, 4 runs |
+
+**Failed attempts.** Timing one ping at a time missed a growing queue: 1.3 s on simulated time. With UDP blocked, requests still
+took up to 3.2 s, because a silence behind a long round trip causes a ping only after 1.5 s. Such a connection now sends one
+100 ms after the last reply to one, while it has requests.
+
+**Cost.** Those pings. A throttled node is tried again every 10 s, which can delay requests by 0.7 s each time. That is above
+the 100 ms of a node that fails outright.
+
+**Tests.** `ThrottledNodeTest.NodeIsLeftOutIfOnlyItsStreamsAreThrottled`, and `QueueThatDelaysAllMembersCausesNoFailover`.

@@ -30,7 +30,7 @@ std::optional<std::uint32_t> Bypass::find_stalled_replica() const {
   }
   for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
     const MemberLink& link = group_.get_link(slot);
-    if (!link.is_usable() || link.channel.is_slow() || link.is_full) return std::nullopt;
+    if (!link.is_usable() || link.is_slow() || link.is_full) return std::nullopt;
     if (slot != stalled_slot && !link.is_healthy()) return std::nullopt;
   }
   return stalled_slot;
@@ -96,7 +96,7 @@ bool Bypass::has_failed(bool tolerates_silence) const {
       replica.get_health() == Health::kSilent
           ? tolerates_silence && missed_block_count_ < kShortReplayBlockCountMax
           : replica.is_healthy();
-  return !replica.is_usable() || !is_tolerated || replica.channel.is_slow();
+  return !replica.is_usable() || !is_tolerated || replica.is_slow();
 }
 
 void Bypass::handle_proposed_view() {

@@ -227,6 +227,7 @@ void Holder::run_step() {
     activity_time_ = group_.get_time();
     group_.connect();
   }
+  group_.detect_slow_links();
   inspect_members();
   if (takeover_) advance_takeover();
   if (!takeover_) {

@@ -22,7 +22,7 @@ MemberLink::MemberLink(transport::ConnectionPool& pool, LinkObserver& observer,
       lease_epoch_(lease_epoch) {}
 
 bool MemberLink::was_recently_slow() const {
-  return channel.is_slow() || timers_.get_time() < last_slow_reply_time_ + kSlowRecurrenceTime;
+  return is_slow() || timers_.get_time() < last_slow_reply_time_ + kSlowRecurrenceTime;
 }
 
 wire::MemberProgress MemberLink::get_progress(Sequence settled_through) const {

@@ -23,7 +23,7 @@ constexpr std::uint32_t kSyncCountMax = 16;
 // A member that is catching up paces the writes, so it may be slow only if the pair is no better.
 bool can_sync(const StripeGroup& group, const MemberLink& link) {
   return link.is_available() &&
-         (!link.channel.is_slow() || group.count_defects(group.get_pair()).recently_slow_count > 0);
+         (!link.is_slow() || group.count_defects(group.get_pair()).recently_slow_count > 0);
 }
 
 }  // namespace

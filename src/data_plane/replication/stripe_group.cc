@@ -11,6 +11,11 @@ namespace {
 
 constexpr Duration kErrorPenalty = 100ms;
 
+// A queue at the holder's own link, or an overload of the network, delays the other members too.
+constexpr int kSlowLinkDelayFactor = 8;
+// Only data shows whether a link is still slow, so each attempt to use it may delay requests again.
+constexpr Duration kSlowLinkTime = 10s;
+
 }  // namespace
 
 StripeGroup::StripeGroup(transport::ConnectionPool& pool, LinkObserver& observer, Timer& timer,
@@ -144,9 +149,22 @@ PairDefects StripeGroup::count_defects(Pair option) const {
     defects.unhealthy_count += link.is_healthy() ? 0 : 1;
     defects.stale_count += link.is_current || needs_no_writes ? 0 : 1;
     defects.recently_slow_count += link.was_recently_slow() ? 1 : 0;
-    defects.slow_count += link.channel.is_slow() ? 1 : 0;
+    defects.slow_count += link.is_slow() ? 1 : 0;
   }
   return defects;
+}
+
+void StripeGroup::detect_slow_links() {
+  const std::span links{links_.data(), get_link_count()};
+  for (const auto& link : links) {
+    const auto is_far_quicker = [&](const auto& other) {
+      return other == link ||
+             kSlowLinkDelayFactor * other->channel.get_delay() < link->channel.get_delay();
+    };
+    if (link->channel.is_delayed() && std::ranges::all_of(links, is_far_quicker))
+      link->slow_link_end = get_time() + kSlowLinkTime;
+    if (get_time() < link->slow_link_end) schedule_step(link->slow_link_end);
+  }
 }
 
 void StripeGroup::penalize_link(MemberLink& link) {

@@ -101,6 +101,8 @@ class StripeGroup {
   bool is_usable(Pair option) const;
   PairDefects count_defects(Pair option) const;
 
+  // Rates a member as slow for a while if its connection is delayed far more than the others'.
+  void detect_slow_links();
   // Makes `link` unusable for a while, after a reply that a working member does not give.
   void penalize_link(MemberLink& link);
 

@@ -84,6 +84,12 @@ Duration Channel::get_round_trip() const {
   return connection_ == nullptr ? Duration{} : connection_->get_estimator().get_round_trip();
 }
 
+Duration Channel::get_delay() const {
+  return connection_ == nullptr ? Duration{} : connection_->get_delay();
+}
+
+bool Channel::is_delayed() const { return used_credit_ > 0 && connection_->is_delayed(); }
+
 Duration Channel::get_media_time() const {
   if (connection_ == nullptr) return {};
   return connection_->get_estimator().get_media_time(pool_.get_timers().get_time());

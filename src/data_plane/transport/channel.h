@@ -34,8 +34,9 @@ class ChannelObserver {
   virtual void on_reply(const wire::Frame& frame) = 0;
   // The channel was open and is not any more. Its unanswered requests will never be answered.
   virtual void on_reset() = 0;
-  // The result of get_health or is_slow may have changed. The observer does not hear of the end of
-  // kLate, and hears of the start of kLate or kStalled only if the channel has unanswered requests.
+  // The result of get_health, is_slow or is_delayed may have changed. The observer does not hear of
+  // the end of kLate or of a delay. It hears of the start of kLate, kStalled or a delay only if the
+  // channel has unanswered requests.
   virtual void on_health_change() = 0;
 };
 
@@ -57,6 +58,10 @@ class Channel : public ListNode<Channel> {
   Duration get_round_trip() const;
   Duration get_media_time() const;
   void record_media_time(Duration sample);
+  // Returns the connection's round trip, or the age of an unanswered ping if that is higher.
+  Duration get_delay() const;
+  // Whether requests wait on a connection that is not silent, but whose ping is long overdue.
+  bool is_delayed() const;
   std::uint32_t get_used_credit() const { return used_credit_; }
   // Returns the blocks that have recently waited in the shard's scheduler, for all its clients.
   std::uint32_t get_shard_backlog() const;

@@ -103,6 +103,7 @@ class HealthEstimator {
   void record_reply(std::uint8_t flags, bool is_ping);
   // See wire::ShardTimes::silence_allowance_ms.
   void set_silence_allowance(Duration allowance) { silence_allowance_ = allowance; }
+  Duration get_silence_allowance() const { return silence_allowance_; }
   // The shard has answered all pings. If it answers no request, the pause before the next ping
   // doubles up to `pause_max`.
   void record_ping_reply(Duration pause_max, TimePoint now);

@@ -20,6 +20,11 @@ constexpr std::uint64_t kProbeSharerCountMax = 1s / kSharedProbeInterval;
 // other packets of its link. So they are spread over this time.
 constexpr Duration kReconnectProbeDelayMax = 1s;
 
+// This exceeds two consecutive retransmission timeouts of Linux.
+constexpr Duration kPingDelayMax = 700ms;
+// An overloaded shard gets up to 2 s more, because failovers would add to its load.
+constexpr int kPingDelayAllowanceFactor = 16;
+
 // After this many timeouts in a row, datagrams seem not to arrive at all.
 constexpr unsigned kDatagramTimeoutCountMax = 6;
 
@@ -33,6 +38,7 @@ ShardConnection::ShardConnection(ConnectionPool& pool, const ConnectionKey& key)
       connect_timer_([this] { connect(); }),
       check_timer_([this] { check_silence(); }),
       probe_timer_([this] { send_ping(); }),
+      ping_delay_timer_([this] { advance_ping_delay(); }),
       resume_timer_([this] {
         estimator_.check_resume_end(pool_.get_timers().get_time());
         notify_channels();
@@ -100,6 +106,15 @@ void ShardConnection::measure_queue(unsigned repeat_count) {
 QueueState ShardConnection::get_queue_state() const {
   return congestion_detector_.get_queue_state(
       unanswered_ping_count_ == 0 ? Duration{} : pool_.get_timers().get_time() - ping_time_);
+}
+
+Duration ShardConnection::get_delay() const {
+  return std::max(ping_delay_.get_delay(), estimator_.get_round_trip());
+}
+
+bool ShardConnection::is_delayed() const {
+  return ping_delay_.get_delay() >=
+         kPingDelayMax + kPingDelayAllowanceFactor * estimator_.get_silence_allowance();
 }
 
 void ShardConnection::record_priority_request(VolumeId volume_id, qos::Priority priority) {
@@ -178,7 +193,9 @@ bool ShardConnection::handle_hello(const wire::Frame& frame) {
 bool ShardConnection::handle_ping_reply(const wire::Frame& frame) {
   const auto reply = wire::read_body<wire::PingReply>(frame);
   if (!reply || unanswered_ping_count_ == 0) return false;
+  ping_delay_.record_reply();
   if (--unanswered_ping_count_ > 0) return true;
+  ping_delay_timer_.cancel();
   probe_interval_ = std::min(reply->connection_count, kProbeSharerCountMax) * kSharedProbeInterval;
   const TimePoint now = pool_.get_timers().get_time();
   const Duration socket_time = frame.header.shard_times.queue_us * 1us + get_input_age();
@@ -217,6 +234,7 @@ void ShardConnection::on_disconnect() {
   timed_frame_time_ = kNever;
   is_established_ = false;
   unanswered_ping_count_ = 0;
+  ping_delay_.restart(0);
   estimator_.record_disconnect();
   health_ = estimator_.get_health();
   update_timers();
@@ -269,16 +287,47 @@ void ShardConnection::send_silence_probe(TimePoint now) {
 void ShardConnection::send_ping(qos::Priority priority) {
   ++unanswered_ping_count_;
   ping_time_ = pool_.get_timers().get_time();
+  ping_delay_.record_ping();
+  start_ping_delay_timer();
   send({.type = wire::MessageType::kPing}, {}, {}, priority);
   start_round_trip();
   estimator_.expect_reply(ping_time_);
   update_timers();
 }
 
+// Behind a long round trip, a silence causes a ping only after up to 1.5 s without a byte.
+bool ShardConnection::needs_delay_ping() const {
+  return is_established_ && 3 * estimator_.get_round_trip() > PingDelayMeter::kTickInterval &&
+         unanswered_credit_ > background_credit_ &&
+         estimator_.get_silence_allowance() == Duration{};
+}
+
+void ShardConnection::start_ping_delay_timer() {
+  TimerQueue& timers = pool_.get_timers();
+  timers.schedule(ping_delay_timer_, timers.get_time() + PingDelayMeter::kTickInterval);
+}
+
+void ShardConnection::advance_ping_delay() {
+  if (unanswered_ping_count_ == 0) {
+    if (needs_delay_ping()) send_ping();
+    return;
+  }
+  start_ping_delay_timer();
+  // A silent shard is not slow: it may return to its pairs as soon as it answers.
+  if (health_ >= Health::kSilent) return ping_delay_.restart(unanswered_ping_count_);
+  if (!is_waiting_for_core()) ping_delay_.record_tick();
+  if (!is_delayed()) return;
+  for (auto next = channels_.begin(); next != channels_.end();) {
+    const Channel& channel = *next++;
+    if (channel.get_used_credit() > 0) channel.observer_.on_health_change();
+  }
+}
+
 void ShardConnection::update_timers() {
   TimerQueue& timers = pool_.get_timers();
   if (has_socket() && (!is_established_ || unanswered_credit_ > 0 || unanswered_ping_count_ > 0)) {
     probe_timer_.cancel();
+    if (needs_delay_ping()) start_ping_delay_timer();
     return timers.schedule(check_timer_, estimator_.get_deadline());
   }
   estimator_.stop_waiting();

@@ -4,6 +4,7 @@
 
 #include "data_plane/transport/channel.h"
 #include "data_plane/transport/congestion_detector.h"
+#include "data_plane/transport/ping_delay_meter.h"
 
 namespace keel::transport {
 
@@ -30,6 +31,9 @@ class ShardConnection final : public Connection {
   // Sends a ping, unless one is unanswered. Up to `repeat_count` more follow one after the other
   // while requests are unanswered, so that one travels behind the data of their replies.
   void measure_queue(unsigned repeat_count = 0);
+  // See Channel for both.
+  Duration get_delay() const;
+  bool is_delayed() const;
   bool is_established() const { return is_established_; }
   const wire::Challenge& get_challenge() const { return challenge_; }
 
@@ -66,6 +70,9 @@ class ShardConnection final : public Connection {
   void check_silence();
   void send_silence_probe(TimePoint now);
   void send_ping(qos::Priority priority = qos::Priority::kBulk);
+  bool needs_delay_ping() const;
+  void start_ping_delay_timer();
+  void advance_ping_delay();
   void update_timers();
   void notify_channels();
 
@@ -91,6 +98,7 @@ class ShardConnection final : public Connection {
   Health health_ = Health::kGood;
   bool is_slow_ = false;
   CongestionDetector congestion_detector_;
+  PingDelayMeter ping_delay_;
   unsigned unanswered_ping_count_ = 0;
   unsigned repeated_ping_count_ = 0;  // Yet to be sent. See measure_queue.
   TimePoint ping_time_;               // The last ping was sent at this time.
@@ -106,6 +114,7 @@ class ShardConnection final : public Connection {
   Timer connect_timer_;
   Timer check_timer_;
   Timer probe_timer_;
+  Timer ping_delay_timer_;
   Timer resume_timer_;
   Timer release_timer_;
 };

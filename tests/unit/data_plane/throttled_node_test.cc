@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known_issue.h"
 #include "unit/data_plane/loaded_volume.h"
 
 namespace keel::data_plane_test {
@@ -32,8 +31,21 @@ TEST(ThrottledNodeTest, EchoesOfSmallProbesDoNotKeepTheNodeInItsPairs) {
 }
 
 TEST(ThrottledNodeTest, NodeIsLeftOutIfOnlyItsStreamsAreThrottled) {
-  const std::int64_t latency_max_ms = measure_latency_max_ms(/*drops_large_datagrams=*/false);
-  test::expect_known_issue([&] { EXPECT_LT(latency_max_ms, 1000); });
+  EXPECT_LT(measure_latency_max_ms(/*drops_large_datagrams=*/false), 1000);
+}
+
+TEST(ThrottledNodeTest, QueueThatDelaysAllMembersCausesNoFailover) {
+  TestCluster cluster;
+  LoadedVolume volume{cluster, VolumeId{1}, {}, /*p99_budget=*/{}};
+  for (std::uint64_t rate = 20'000'000; rate >= 150'000; rate = rate * 3 / 4) {
+    cluster.network.set_options({.link_bytes_per_second = rate});
+    volume.set_load({.depth = 32});
+    cluster.loop.run_for(1s);
+  }
+  volume.take_result();
+  cluster.loop.run_for(20s);
+  EXPECT_GT(get_quantile(volume.take_result().write_latencies, 0.5), 1s);
+  EXPECT_EQ(volume.get_volume().get_statistics().failover_count, 0);
 }
 
 }  // namespace
