@@ -1,6 +1,6 @@
 # A node's restart under 2,000 clients breaks the budgets
 
-Measured by the models that wrote the benchmarks. **Open;** no fix has been found, and no test shows it.
+Measured by the models that wrote the benchmarks. Two causes are fixed. The delay of clients with few requests is **open**.
 
 In three runs of `bench/overload --case storm --read-percent 30` on steady CPUs, the worst 1 s p99 of the clients was 28 to
 45 ms against a budget of 5 ms, and that of premium neighbors 5 to 21 ms against 1 ms. On a loaded host, one neighbor
@@ -15,7 +15,46 @@ The windows of two runs show that the reconnections are not the cause. The clien
 
 Sending the premium requests over TCP, past the shard's shared UDP port, did not help: 7 ms at the kill, 20 ms at the rejoin.
 
-`RestartStormTest` charges the surviving shards 20 µs for each iteration, and has a node fall silent and then fail under
-200 clients. It passes, with 2.9 ms, and so did 300 clients, and 500 without the silence. It does not restart the node; a
-restart under 200 clients with free iterations kept the clients' budget too. Each simulated client has a core of its own,
-and 2,000 would take minutes.
+## The kill
+
+`RestartStormTest` has 200 clients, and passes. It missed the cause, which starts at 571 connections. Two thousand simulated
+clients would take minutes, so `ManyConnectionsTest` adds idle connections instead. It reproduces the delay.
+
+**Cause.** The [allowance in advance](ping-budget.md#two-thousand-clients) is 10 ms at 2,000 connections. A client waits for it
+before its first ping, and again for the reply. So a read is hedged after 11 ms, and a write bypasses the node after 23 ms.
+
+**Fix.** A connection with over 1,000 conforming requests a second gets no allowance in advance. That allowance limits the
+pings of thousands of clients, and a shard cannot serve more than a few hundred at that rate. They still get the allowance
+that follows too many pings.
+
+| On simulated time, 4,000 requests a second | Before | Now |
+|---|---|---|
+| Write p99 in the second of the kill | 12 ms | Under 1 ms |
+| Longest read | 11 ms | Under 3 ms |
+
+**What remains.** Clients with fewer requests keep the allowance, without which their pings
+[overload the shard](ping-budget.md#two-thousand-clients). With three nodes, their write p99 is 12 ms in that second. The
+expected failure is `ManyConnectionsTest.ClientsWithFewRequestsKeepTheirBudgetWhenANodeIsKilled`.
+
+**The confirmation of reads is not a cause.** One run of the main job had a request of
+[23 ms at a kill](bug-paused-machines-read-old-data.md). But a read whose epoch check went to the killed node asks the third member
+150 µs after its own reply. `NoReadWaitsForTheConfirmationOfAKilledNode` has that node in each slot. The run is still unexplained.
+
+## The rejoin
+
+**Cause.** Writes waited for a last sync, even if every write since the previous one had been forwarded. That sync is bulk work at
+both nodes, and takes five round trips behind the other volumes' syncs and handshakes.
+
+**Fix.** The holder keeps each forwarded write until it is answered, and stages the unanswered ones with the view, as after a
+bypass. The `accept` names the range that the replica has stored, by the rule that a sync already used. After a gap, the
+replica is still behind, and syncs as before.
+
+**Rejected.** Giving the last sync a priority leaves its round trips, on a connection that it shares with other syncs. Staging all
+writes since the previous sync needs no new field, but a busy stripe has too many.
+
+**Not reproduced on simulated time.** With 300 clients, or 200 and 20 µs for each iteration of a shard, the longest write at a
+rejoin was about 4 ms before the fix. `ScheduleTest.RejoinReplaysUnansweredForwardsWithoutASync` shows that the sync is gone.
+Random schedules rarely have two unanswered forwards, so 4,000 seeds also ran with every second forward dropped. They passed, and
+3 of 2,000 failed when the replay omitted a write.
+
+**Cost.** 16 bytes in each `accept`.

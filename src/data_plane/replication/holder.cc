@@ -383,10 +383,10 @@ void Holder::record_failover() {
 
 void Holder::propose_view(Pair pair) {
   set_state(State::kChangingView);
-  recovery_.abandon_sync();
   reads_.retry_in_flight();
   view_start_time_ = group_.get_time();
   view_change_.emplace(group_, writes_, recovery_, bypass_, pair, priority_);
+  recovery_.abandon_sync();
   bypass_.handle_proposed_view();
 }
 

@@ -74,15 +74,24 @@ Result Member::stage(ViewId view_id, Write write) {
   return Result::kOk;
 }
 
-Result Member::accept(const wire::FrameHeader& header, std::uint64_t staged_write_count) {
+Result Member::accept(const wire::FrameHeader& header, const wire::AcceptRequest& request) {
   // A repeated accept must not discard the writes that were appended since the first.
   if (header.view_id == get_state().accepted_view_id) return Result::kOk;
-  if (staged_write_count != staging_.write_count) return Result::kInvalid;
+  if (request.staged_write_count != staging_.write_count) return Result::kInvalid;
+  skip_forwarded_writes(header, request.forwarded_range);
   if (get_state().settled_through < header.settled_through) return Result::kBehind;
   store_.accept_view(header.view_id);
   staging_ = {};
   mark_confirmed();  // It has the holder's whole history now.
   return Result::kOk;
+}
+
+void Member::skip_forwarded_writes(const wire::FrameHeader& header,
+                                   const wire::SequenceRange& range) {
+  if (get_state().settled_through >= range.after_sequence &&
+      range.last_sequence <= header.settled_through) {
+    store_.advance(range.last_sequence);
+  }
 }
 
 void Member::leave_pair(ViewId view_id) {

@@ -32,7 +32,9 @@ class Member {
 
   wire::Result append(ViewId view_id, Sequence previous_sequence, Write write);
   wire::Result stage(ViewId view_id, Write write);
-  wire::Result accept(const wire::FrameHeader& header, std::uint64_t staged_write_count);
+  wire::Result accept(const wire::FrameHeader& header, const wire::AcceptRequest& request);
+  // The blocks hold the writes of `range`, so settled_through skips it once it has reached it.
+  void skip_forwarded_writes(const wire::FrameHeader& header, const wire::SequenceRange& range);
   // A witness calls this once both replicas have accepted `view_id`. Every later takeover then
   // hears from a replica with a higher accepted view, so it never adopts this tail.
   void leave_pair(ViewId view_id);

@@ -147,11 +147,17 @@ void Recovery::send_sync(MemberLink& target, std::uint32_t source_slot, std::uin
       {get_object_bytes(request)});
 }
 
+const ForwardTracker* Recovery::find_complete_forwards(const MemberLink& link) const {
+  const bool is_complete = &link == target_ && link.slot < wire::kWitnessSlot && !is_syncing_ &&
+                           synced_through_ >= forwards_.get_stored_range().after_sequence;
+  return is_complete ? &forwards_ : nullptr;
+}
+
 void Recovery::forward_write(const Write& write, Sequence snapshots_through) {
   if (target_ == nullptr) return;
   const Sequence sequence = write.extent.sequence;
   if (write.extent.kind == ExtentKind::kSnapshot) return forwards_.restart(sequence);
-  forwards_.record_request(sequence);
+  forwards_.record_request(write);
   group_.send_write(*target_,
                     {.type = wire::MessageType::kForward, .request_id = to_integer(sequence)},
                     write, snapshots_through);
@@ -197,6 +203,7 @@ bool Recovery::handle_sync_reply(const wire::Frame& frame) {
 
 void Recovery::abandon_sync() {
   target_ = nullptr;
+  forwards_.restart(group_.get_settled_through());
   is_syncing_ = false;
   sync_count_ = 0;
   ++sync_request_id_;

@@ -30,6 +30,9 @@ class Recovery {
 
   // Returns the member that receives each write once it is settled, or null.
   MemberLink* get_forward_target() const { return target_; }
+  // Returns null unless `link` is a stale replica that has completed a sync, and has stored every
+  // later write except the tracker's unanswered ones.
+  const ForwardTracker* find_complete_forwards(const MemberLink& link) const;
   // Call it for each write once it is settled. `snapshots_through` is at least the last marker.
   void forward_write(const Write& write, Sequence snapshots_through);
   void handle_forward_reply(const MemberLink& link, const wire::FrameHeader& header);

@@ -13,9 +13,22 @@ ViewChange::ViewChange(StripeGroup& group, WritePath& writes, Recovery& recovery
   group.propose_view(pair);
   writes.begin_view();
   for (const std::uint32_t slot : pair.get_slots()) {
-    members_[slot].missed_writes = bypass.find_missed_writes(slot);
+    prepare_replay(group.get_link(slot), bypass);
     members_[slot].next_write = writes.get_unsettled().begin();
   }
+}
+
+// A sync is bulk work at both nodes and takes five round trips, for which all writes would wait.
+void ViewChange::prepare_replay(const MemberLink& link, const Bypass& bypass) {
+  MemberProgress& member = members_[link.slot];
+  member.missed_writes = bypass.find_missed_writes(link.slot);
+  const ForwardTracker* const forwards = recovery_.find_complete_forwards(link);
+  // Only a sync may use the reserve of a full store.
+  if (member.missed_writes || forwards == nullptr || link.is_full) return;
+  std::vector<Write> writes = forwards->get_unanswered_writes();
+  if (!writes_.fits_tail(writes)) return;
+  member.missed_writes = std::make_shared<const Bypass::MissedWrites>(std::move(writes));
+  member.forwarded_range = forwards->get_stored_range();
 }
 
 void ViewChange::send_requests() {
@@ -48,8 +61,10 @@ void ViewChange::send_accept(MemberLink& link, Step step) {
   wire::FrameHeader header =
       group_.complete_header({.type = MessageType::kAccept, .priority = priority_});
   // The member checks that it has everything before the staged writes.
-  if (member.missed_writes) header.settled_through = header.delta_base;
-  link.channel.send(header, {get_object_bytes(wire::AcceptRequest{member.staged_write_count})});
+  if (member.missed_writes)
+    header.settled_through = std::max(header.delta_base, member.forwarded_range.last_sequence);
+  const wire::AcceptRequest request{member.staged_write_count, member.forwarded_range};
+  link.channel.send(header, {get_object_bytes(request)});
 }
 
 bool ViewChange::handle_reply(MemberLink& link, const wire::Frame& frame) {

@@ -11,8 +11,9 @@ namespace keel::replication {
 // Has both members of a proposed pair replace their tails with the holder's unsettled writes. A
 // member that is behind first syncs from the other one.
 //
-// The tail of a bypassed replica also has the writes that it missed. It then differs from the other
-// member only in not knowing that those are settled, which the next header tells it.
+// The tail of a bypassed replica also has the writes that it missed, and that of a rejoining one
+// the forwarded writes that it has not answered. It then differs from the other member only in not
+// knowing that those are settled, which the next header tells it.
 class ViewChange {
  public:
   // Proposes `pair` under the group's next view_id. The unsettled writes must not change until the
@@ -44,6 +45,8 @@ class ViewChange {
   struct MemberProgress {
     Step step = Step::kStaging;
     std::shared_ptr<const Bypass::MissedWrites> missed_writes;  // Only a replay has them.
+    // A replay starts above its last_sequence. The range is empty unless the replica rejoins.
+    wire::SequenceRange forwarded_range;
     OperationList::const_iterator next_write;
     std::uint64_t staged_write_count = 0;
 
@@ -52,6 +55,7 @@ class ViewChange {
     }
   };
 
+  void prepare_replay(const MemberLink& link, const Bypass& bypass);
   // Returns whether all writes are staged.
   bool stage_writes(MemberLink& link);
   void send_accept(MemberLink& link, Step step);

@@ -43,6 +43,13 @@ qos::Priority WritePath::get_waiting_priority() const {
   return (queued_.empty() ? unsettled_ : queued_).back().priority;
 }
 
+bool WritePath::fits_tail(std::span<const Write> writes) const {
+  std::uint64_t block_count = unsettled_block_count_;
+  for (const Write& write : writes) block_count += write.extent.get_data_block_count();
+  return unsettled_write_count_ + writes.size() <= kTailWriteCountMax &&
+         block_count <= kTailBlockCountMax;
+}
+
 bool WritePath::is_delayed_only_by(std::uint32_t slot) const {
   if (unsettled_.empty()) return true;
   const auto median = std::next(unsettled_.begin(), (unsettled_write_count_ - 1) / 2);

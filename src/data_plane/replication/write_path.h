@@ -2,6 +2,7 @@
 
 #include <array>
 #include <list>
+#include <span>
 #include <vector>
 
 #include "data_plane/replication/bypass.h"
@@ -28,6 +29,8 @@ class WritePath {
   // Returns the priority of the newest incomplete write, or kBulk if there is none.
   qos::Priority get_waiting_priority() const;
   int get_unsettled_count() const { return static_cast<int>(unsettled_write_count_); }
+  // Whether a tail has room for `writes` and the unsettled writes.
+  bool fits_tail(std::span<const Write> writes) const;
   // Whether the pair's other member has stored at least half of the unsettled writes. Behind a
   // queue in the network, both members lag, and a bypass would only add its copies to that queue.
   bool is_delayed_only_by(std::uint32_t slot) const;

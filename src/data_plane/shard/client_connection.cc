@@ -24,7 +24,7 @@ ClientConnection::ClientConnection(ShardContext& context, RequestRouter& router,
       router_(router),
       challenge_(challenge),
       on_close_(std::move(on_close)),
-      default_session_(new Session(context, *this)),
+      default_session_(new Session(context, *this, request_rate_)),
       authentication_timer_([this] { disconnect(); }) {
   ++context.statistics.connection_count;
   attach_socket(std::move(socket));
@@ -66,6 +66,7 @@ bool ClientConnection::on_frame(const wire::Frame& frame) {
         ping_sender_ = {};  // Bulk connections also ping to measure congestion.
       } else {
         context_.get_ping_budget(*this).record_conforming_request(ping_sender_);
+        request_rate_.record_request(context_.timers.get_time());
       }
       const auto entry = sessions_.find(frame.header.channel_id);
       return router_.route(entry == sessions_.end() ? *default_session_ : *entry->second, frame);
@@ -86,7 +87,8 @@ bool ClientConnection::handle_open(const wire::Frame& frame) {
   } else {
     Handshake& handshake = handshakes_.emplace_back();
     handshake.connection = this;
-    handshake.session = sessions_[frame.header.channel_id] = new Session(context_, *this);
+    handshake.session = sessions_[frame.header.channel_id] =
+        new Session(context_, *this, request_rate_);
     handshake.header = frame.header;
     handshake.request = *request;
     handshake.cost = kHandshakeCost;

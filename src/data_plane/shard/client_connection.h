@@ -44,6 +44,7 @@ class ClientConnection final : public transport::Connection {
   RequestRouter& router_;
   const wire::Challenge challenge_;
   const std::function<void()> on_close_;
+  PingBudget::RequestRate request_rate_;
   absl::flat_hash_map<std::uint32_t, SessionPointer> sessions_;
   // Answers pings, and requests on channels that do not exist.
   const SessionPointer default_session_;

@@ -20,6 +20,22 @@ class PingBudget {
     bool pings_frequently = false;
   };
 
+  // A shard can serve only a few hundred connections at 1,000 conforming requests a second. Their
+  // pings fit in its prompt answers, so they need no allowance in advance.
+  class RequestRate {
+   public:
+    void record_request(TimePoint now) {
+      history_end_ = std::min(std::max(history_end_, now) + kInterval, now + 2 * kHistoryMin);
+    }
+    bool is_high(TimePoint now) const { return history_end_ > now + kHistoryMin; }
+
+   private:
+    static constexpr Duration kInterval = 1ms;
+    static constexpr Duration kHistoryMin = 128 * kInterval;  // One burst is no high rate.
+
+    TimePoint history_end_;  // Each request moves it later by kInterval.
+  };
+
   // The pings of thousands of clients delay the very replies that would grant an allowance. So they
   // have one in advance: the time that the shard needs to answer a ping of each further connection.
   Duration get_allowance(std::uint64_t connection_count = 0) const {

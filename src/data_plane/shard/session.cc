@@ -29,8 +29,10 @@ void Session::send_reply(wire::FrameHeader header, wire::Result result,
   header.credit_window = context.members.get_credit_window();
   header.shard_times.backlog_block_count =
       std::min<std::uint64_t>(context.dispatcher.get_backlog_block_count(), UINT16_MAX);
+  const std::uint64_t connection_count =
+      request_rate->is_high(context.timers.get_time()) ? 0 : context.statistics.connection_count;
   header.shard_times.silence_allowance_ms =
-      context.get_ping_budget(*connection).get_allowance(context.statistics.connection_count) / 1ms;
+      context.get_ping_budget(*connection).get_allowance(connection_count) / 1ms;
   header.flags = (header.flags & wire::kFlagCommit) | context.media_flags;
   if (context.throttle_monitor.is_throttled()) header.flags |= wire::kFlagSlowMedia;
   if (has_member()) {

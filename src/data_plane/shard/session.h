@@ -10,8 +10,11 @@ namespace keel::shard {
 
 // The shard's end of a channel. Requests keep it alive after the channel closes.
 struct Session : boost::intrusive_ref_counter<Session, boost::thread_unsafe_counter> {
-  Session(ShardContext& shard_context, transport::Connection& client_connection)
-      : context(shard_context), connection(&client_connection) {}
+  Session(ShardContext& shard_context, transport::Connection& client_connection,
+          const PingBudget::RequestRate& connection_request_rate)
+      : context(shard_context),
+        connection(&client_connection),
+        request_rate(&connection_request_rate) {}
 
   bool has_member() const { return member && !member->is_deleted(); }
 
@@ -29,7 +32,8 @@ struct Session : boost::intrusive_ref_counter<Session, boost::thread_unsafe_coun
                    qos::Priority priority = qos::Priority::kBulk) const;
 
   ShardContext& context;
-  transport::Connection* connection;  // Null once the channel has closed.
+  transport::Connection* connection;            // Null once the channel has closed.
+  const PingBudget::RequestRate* request_rate;  // Valid only while `connection` is set.
   // These are set once the capability is verified.
   std::shared_ptr<HostedMember> member;
   wire::Capability capability;

@@ -36,12 +36,8 @@ void SyncRequest::start(const wire::Frame& frame) {
 void SyncRequest::start_first_pass() {
   has_started_pass_ = true;
   fork_from_origin(get_context().store, get_member().get_store());
-  store::MemberStore& member = get_member().get_store();
-  const auto [after_sequence, last_sequence] = body_.forwarded_range;
-  if (member.get_state().settled_through >= after_sequence &&
-      last_sequence <= header_.settled_through) {
-    member.advance(last_sequence);
-  }
+  replication::Member& member = get_member().get_protocol();
+  member.skip_forwarded_writes(header_, body_.forwarded_range);
   start_pass(member.get_state().settled_through);
 }
 

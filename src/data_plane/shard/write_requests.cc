@@ -68,7 +68,7 @@ void AcceptRequest::start(const wire::Frame& frame) {
 }
 
 void AcceptRequest::execute() {
-  const Result result = get_member().get_protocol().accept(header_, body_.staged_write_count);
+  const Result result = get_member().get_protocol().accept(header_, body_);
   if (result != Result::kOk) return finish_with_status(result);
   get_context().members.set_serving(get_member(), true);
   finish_after_commit();

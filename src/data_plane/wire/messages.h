@@ -59,8 +59,15 @@ struct WriteRequest {
   Sequence previous_sequence{};
 };
 
+// The writes above after_sequence, up to last_sequence.
+struct SequenceRange {
+  Sequence after_sequence{};
+  Sequence last_sequence{};
+};
+
 struct AcceptRequest {
   std::uint64_t staged_write_count = 0;
+  SequenceRange forwarded_range{};  // See PullRequest.
 };
 
 // Identifies one failure of one block on one member. It stays the same until a read succeeds or a
@@ -109,12 +116,6 @@ struct ListReply {
 };
 
 inline constexpr std::uint64_t kNoBlock = UINT64_MAX;
-
-// The writes above after_sequence, up to last_sequence.
-struct SequenceRange {
-  Sequence after_sequence{};
-  Sequence last_sequence{};
-};
 
 // kSync and kRepair.
 struct PullRequest {

@@ -85,14 +85,37 @@ TEST_F(ScheduleTest, AbandonedCleanViewKeepsTheDelta) {
   const ContentId x2 = write(first_, kX);
   partition(a_.get_host(), b_.get_host());
   b_.set_device_hung(false);
-  wait_for_probe(Probe::kViewAccepted, a_.get_host());
+  const ViewId degraded_view_id = get_state(b_).promised_view_id;
+  wait_until([&] { return get_state(b_).promised_view_id > degraded_view_id; });
+  b_.set_paused(true);
+  wait_until([&] { return get_state(a_).accepted_view_id > degraded_view_id; });
   const ViewId clean_view_id = get_state(a_).accepted_view_id;
   wait_for_probe(Probe::kViewAccepted, w_.get_host());
   EXPECT_EQ(get_state(b_).promised_view_id, clean_view_id);
   EXPECT_LT(get_state(b_).accepted_view_id, clean_view_id);
   EXPECT_EQ(get_state(w_).delta_base, delta_base);
   a_.crash(CrashKind::kKill);
+  b_.crash(CrashKind::kPowerLoss);
+  b_.start();
   EXPECT_EQ(read(first_, kX), x2);
+}
+
+// B answers its sync before the forwarded writes, and cannot pull them.
+TEST_F(ScheduleTest, RejoinReplaysUnansweredForwardsWithoutASync) {
+  isolate(b_);
+  write(first_, kY);
+  reconnect(b_);
+  wait_for_probe(Probe::kSyncCompleted, b_.get_host());
+  context_.network.block_link(h1_.get_host(), b_.get_host());
+  b_.set_device_hung(true);
+  const ContentId x2 = write(first_, kX);
+  const ContentId y2 = write(first_, kY);
+  partition(a_.get_host(), b_.get_host());
+  b_.set_device_hung(false);
+  wait_for_probe(Probe::kViewAccepted, a_.get_host());
+  context_.network.unblock_link(h1_.get_host(), b_.get_host());
+  EXPECT_EQ(read_from_rejoined_replica(kX), x2);
+  EXPECT_EQ(read(first_, kY), y2);
 }
 
 TEST_F(ScheduleTest, ForwardedWriteDoesNotHideAMissedOne) {
@@ -147,7 +170,7 @@ TEST_F(ScheduleTest, HalfAcceptedViewKeepsTheAcknowledgedTail) {
 TEST_F(ScheduleTest, RepeatedAcceptKeepsTheTail) {
   write(first_, kX);
   replication::Member member{get_member(a_)};
-  EXPECT_EQ(member.accept({.view_id = get_state(a_).accepted_view_id}, 0), wire::Result::kOk);
+  EXPECT_EQ(member.accept({.view_id = get_state(a_).accepted_view_id}, {}), wire::Result::kOk);
   EXPECT_EQ(get_member(a_).get_tail_size(), 1);
 }
 

@@ -98,5 +98,18 @@ TEST(PingBudgetAllowanceTest, OnlyThousandsOfClientsHaveAnAllowanceBeforeTheirFi
   EXPECT_EQ(budget.get_allowance(1'000'000), 128ms);
 }
 
+TEST(PingBudgetRequestRateTest, RateIsHighOnlyWhileItExceedsOneRequestPerMillisecond) {
+  PingBudget::RequestRate rate;
+  TimePoint now{100s};
+  const auto record_requests = [&](int request_count, Duration interval) {
+    for (; request_count > 0; --request_count) rate.record_request(now += interval);
+    return rate.is_high(now);
+  };
+  EXPECT_FALSE(record_requests(10'000, 1100us));
+  EXPECT_FALSE(record_requests(100, 0us));
+  EXPECT_TRUE(record_requests(10'000, 900us));
+  EXPECT_FALSE(record_requests(2, 100ms));
+}
+
 }  // namespace
 }  // namespace keel::shard
