@@ -44,6 +44,19 @@ On simulated time, three imports with 16 MiB outstanding each start beside a rea
 A volume above its reservation needs up to five round trips after a pause to fill a credit window, with a ping in each.
 The accounting counts that wait as the client's queue. The imports' lasting rate is unchanged, at 98% of the link.
 
+## Two tests that the window had weakened
+
+**`AccountingTest.NamesTheShardQueue`** had counted 11% of a wait at the shard as the client's queue. A window grew only with
+replies, and a stripe's first reply waited 220 ms behind another stripe of its volume. Now a window that is full for 3.2 ms
+without a reply grows by 16 blocks, if a fresh ping was answered in time. The test has its bound of 5% again, with the default
+options. Trusting the last ping tripled the p99 at the start on a gigabit link, since that ping preceded the data. Trusting a
+young unanswered ping doubled it, since each ping of the failure detection resets that age.
+
+**`WeightedShareTest`** has its measurement of 1 s again, as an expected failure beside that of 5 s. Over 48 seeds it errs by
+1 to 10%, and by 1 to 7% without the window. The scheduler's shares of the cost are not the cause: in its first second, the
+second volume completes few writes and more reads, which cost less. Probably a read takes the credit of either replica while a
+write waits for both. Leaving each channel's last credit to a waiting write gave 1 to 13%, and was undone.
+
 ## A gigabit link
 
 One request of 64 KiB was always allowed, so three imports kept 3 ms of a gigabit link in its queue, which a read crosses
@@ -51,28 +64,27 @@ twice. The window also overshot. It grew during the four late pings that confirm
 a long path, on which it grows eight times as fast.
 
 Now the window does not grow behind a late ping on a short path, and for 200 ms afterwards only time in the shard speeds
-its growth. If a window of under two slices spends over 2.2 ms in the network, the slices halve, down to 16 KiB.
+its growth. If a window of under four slices spends over 2.2 ms in the network, the slices halve, down to 16 KiB.
 
 | Imports on 125 MB/s | Reader's p99 after 2 s, before | Now | Their share of the link |
 |---|---|---|---|
-| 1 | 8.0 ms | 4.5 ms | 96% |
-| 3 | 12.9 ms | 3.9 ms | 97% |
-| 3 that read | 7.7 ms | 3.5 ms | 94%, was 97% |
-| 6 | 17.6 ms | **5.1 ms** | 98% |
-| 12 | 29 ms | **7.6 ms** | 98% |
-
-Other 2 s of the single import had up to 5.6 ms.
+| 1 | 8.0 ms | 2.9 ms | 95% |
+| 3 | 12.9 ms | 4.2 ms | 97% |
+| 3 that read | 7.7 ms | 2.4 ms | 92%, was 97% |
+| 6 | 17.6 ms | 4.0 ms | 97% |
+| 12 | 29 ms | **7.9 ms** | 98% |
 
 | Attempt that failed | Result |
 |---|---|
 | Only smaller slices | 9 ms for three imports. A wrong guess blamed the base round trips, which were right |
 | Slices of half the window, on any link | On 10 Gbit/s, one import got nine times as much as another, probably because their base round trips, and so their targets, differ. A floor of 64 KiB hides that |
+| Halving below two slices, and doubling at four | 3.3 to 5.1 ms for three imports over 17 seeds, against 3.1 to 3.7 |
 | Eight times the constant growth, against that | Still four to six times as much |
 
 ## What remains
 
 At the start, one request of up to 64 KiB is allowed for each stripe, until the holder has sent what it split before its
-window shrank. On a gigabit link, three imports cause a p99 of 12 ms in their first half second, and twelve cause 50 ms
+window shrank. On a gigabit link, three imports cause a p99 of 12 to 15 ms in their first half second, and twelve cause 50 ms
 for a second. With 24, the queue stayed at 150 ms, probably because a delay of 2 s counts as the path's round trip. Twenty imports
 that start together on 10 Gbit/s cause 7 ms. [Pauses between requests](isolation-on-disks.md#a-window-that-keeps-the-backlog-out-of-the-network)
 cost imports nine tenths of the link.

@@ -43,7 +43,7 @@ class CongestionWindow {
       decrease_time_ = now;
       const double factor = std::max(1 - completion.congestion, kDecreaseFactorMin);
       block_count_ = factor * std::clamp<double>(block_count_, 1, active_block_count);
-      if (block_count_ < 2 * slice_block_count_ && network_time_ > kNetworkTimeMax)
+      if (block_count_ < 4 * slice_block_count_ && network_time_ > kNetworkTimeMax)
         slice_block_count_ = std::max(slice_block_count_ / 2, kSliceBlockCountMin);
       if (network_time_ < kNetworkTimeMax / 2) double_slice();
     } else if (now >= decrease_time_ + kLifetime) {
@@ -56,7 +56,7 @@ class CongestionWindow {
       block_count_ += step_count * completion.block_count *
                       (kGrowthShare + kGrowthBlockCount / active_block_count);
     }
-    if (block_count_ >= 4 * slice_block_count_) double_slice();
+    if (block_count_ >= 8 * slice_block_count_) double_slice();
   }
 
  private:
@@ -72,8 +72,8 @@ class CongestionWindow {
   static constexpr double kGrowthBlockCount = 1.0 / 32;
   // For this long after a queue on a short path, time in the network adds no steps.
   static constexpr Duration kSlowGrowthTime = 200ms;
-  // Slices shrink if one or two of them take longer. Smaller slices on a faster link would only let
-  // the volume with the least sensitive detector take most of it.
+  // Slices shrink if fewer than four of them take longer. Smaller slices on a faster link would
+  // only let the volume with the least sensitive detector take most of it.
   static constexpr Duration kNetworkTimeMax = 2200us;
   static constexpr std::uint32_t kSliceBlockCountMin = 4;
 

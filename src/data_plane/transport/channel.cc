@@ -171,6 +171,25 @@ void Channel::transmit(wire::FrameHeader header, std::initializer_list<Bytes> bo
     return;
   startup_window_.record_limit(used_credit_);
   measure_queue();
+  has_backlog_ping_ = false;
+  schedule_backlog_check();
+}
+
+void Channel::schedule_backlog_check() {
+  TimerQueue& timers = pool_.get_timers();
+  timers.schedule(backlog_timer_, timers.get_time() + StartupWindow::kBacklogTime / 2);
+}
+
+// The first reply may wait behind the backlog of the volume's other stripes.
+void Channel::check_backlog() {
+  if (connection_->has_unanswered_ping() || get_queue_state() != QueueState::kEmpty) return;
+  // The last ping may have preceded the data.
+  if (!std::exchange(has_backlog_ping_, true)) {
+    measure_queue();
+    return schedule_backlog_check();
+  }
+  startup_window_.record_backlog();
+  observer_.on_health_change();
 }
 
 void Channel::classify_request(const wire::FrameHeader& header) {
@@ -221,6 +240,7 @@ bool Channel::handle_reply(const wire::Frame& frame) {
   const wire::FrameHeader& header = frame.header;
   if (header.credit > used_credit_) return false;
   if (uses_startup_window(header.type)) {
+    backlog_timer_.cancel();
     startup_window_.record_reply(
         header.credit, header.shard_times.queue_us * 1us + header.shard_times.media_us * 1us,
         get_queue_state());
@@ -264,6 +284,7 @@ void Channel::handle_disconnect() {
 void Channel::reset() {
   cancel_move();
   open_timer_.cancel();
+  backlog_timer_.cancel();
   if (id_ != 0) connection_->unregister_channel(std::exchange(id_, 0));
   connection_->record_reply(std::exchange(used_credit_, 0), std::exchange(drain_blocker_count_, 0));
   is_open_ = false;

@@ -86,6 +86,8 @@ class Channel : public ListNode<Channel> {
   struct Successor;
 
   void send_open();
+  void schedule_backlog_check();
+  void check_backlog();
   void transmit(wire::FrameHeader header, std::initializer_list<Bytes> body, const Buffer& data);
   bool handle_reply(const wire::Frame& frame);
   void handle_disconnect();
@@ -105,6 +107,7 @@ class Channel : public ListNode<Channel> {
   StartupWindow startup_window_{wire::kCreditWindowMin, wire::kCreditWindowMax};
   bool is_open_ = false;
   bool is_refused_ = false;
+  bool has_backlog_ping_ = false;  // Whether check_backlog has sent one since the last request.
   std::uint32_t drain_blocker_count_ = 0;  // Unanswered requests that I/O must not wait for.
   TrafficClass traffic_class_ = TrafficClass::kDefault;
   TrafficClassifier classifier_;
@@ -112,6 +115,7 @@ class Channel : public ListNode<Channel> {
   ChannelTarget target_;
   Backoff open_backoff_{10ms, 1s};
   Timer open_timer_;
+  Timer backlog_timer_{[this] { check_backlog(); }};  // Runs while the StartupWindow is full.
 };
 
 }  // namespace keel::transport

@@ -28,6 +28,7 @@ class ShardConnection final : public Connection {
   std::uint32_t get_backlog() const;
   CongestionDetector& get_congestion_detector() { return congestion_detector_; }
   QueueState get_queue_state() const;
+  bool has_unanswered_ping() const { return unanswered_ping_count_ > 0; }
   // Sends a ping, unless one is unanswered. Up to `repeat_count` more follow one after the other
   // while requests are unanswered, so that one travels behind the data of their replies.
   void measure_queue(unsigned repeat_count = 0);

@@ -15,6 +15,8 @@ class StartupWindow {
  public:
   // A window that is less than half full for this long returns to its minimum.
   static constexpr Duration kLifetime = 100ms;
+  // Requests that get no reply for this long while the network has no queue wait at the shard.
+  static constexpr Duration kBacklogTime = 3200us;
 
   StartupWindow(std::uint32_t block_count_min, std::uint32_t block_count_max)
       : block_count_min_(block_count_min),
@@ -44,6 +46,11 @@ class StartupWindow {
           std::min<Duration::rep>(shard_time / kShardTimePerBlock, kBacklogGrowthBlockCountMax));
       block_count_ = std::min(block_count_ + std::max(change, backlog_growth), block_count_max_);
     }
+  }
+  // The window has been full for kBacklogTime without a reply, and without a queue.
+  void record_backlog() {
+    block_count_ =
+        std::min<std::uint32_t>(block_count_ + kBacklogTime / kShardTimePerBlock, block_count_max_);
   }
 
  private:

@@ -80,18 +80,8 @@ wire::Lease make_lease_with_shard_cap() {
 }
 
 TEST_P(AccountingTest, NamesTheShardQueue) {
-  cluster.engine_options.skips_startup_window = true;
   TestClient client{cluster, make_lease_with_shard_cap()};
   EXPECT_NEAR(measure_share(client, 64, &RequestTimes::shard_queue), 1, 0.05);
-}
-
-// With the default options, some writes first wait in the client.
-TEST_P(AccountingTest, NamesTheShardQueueBehindTheStartupWindow) {
-  TestClient client{cluster, make_lease_with_shard_cap()};
-  EXPECT_NEAR(measure_share(client, 64, &RequestTimes::shard_queue), 1,
-              GetParam() == Operation::kRead ? 0.05 : 0.15);
-  const RequestTimes times = client.get_volume().get_statistics().times;
-  EXPECT_NEAR(1.0 * (times.shard_queue + times.client_queue) / get_sum(times), 1, 0.05);
 }
 
 TEST_P(AccountingTest, NamesSlowMediaAndReportsOneIntervalUntilTheNextRequest) {

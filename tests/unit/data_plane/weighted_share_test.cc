@@ -50,6 +50,13 @@ TEST(WeightedShareTest, VolumesWithDeepQueuesShareByWeight) {
   EXPECT_LE(measure_share_error(/*bounds_latency=*/false, 5s), kShareErrorMax);
 }
 
+// At the start, reads overtake writes and cost less. The error is 1 to 10%, depending on the seed.
+TEST(WeightedShareTest, VolumesWithDeepQueuesShareByWeightSoonAfterTheirStart) {
+  const double error = measure_share_error(/*bounds_latency=*/false);
+  EXPECT_LE(error, 2 * kShareErrorMax);
+  test::allow_known_issue([&] { EXPECT_LE(error, kShareErrorMax); });
+}
+
 // A read takes 6.4 ms in the media. If that counts as queueing, no volume waits at the shards.
 TEST(WeightedShareTest, TimeInTheMediaDoesNotShortenTheBacklogs) {
   EXPECT_LE(measure_share_error(/*bounds_latency=*/true), 0.6);
