@@ -38,6 +38,11 @@ constexpr Duration kBurstLatencyMin = 500us;
 // stall. With the gate's burst, this much of the caps stays within 5% of a second.
 constexpr Duration kUnsentTimeMax = 20ms;
 
+// A request of this age waits for something else than a queue, such as the only intact replica.
+constexpr Duration kStuckTime = 200ms;
+// Only this many of them are left out of the backlog, so that it is bounded if all shards stall.
+constexpr std::uint32_t kStuckRequestCountMax = 32;
+
 constexpr Duration kRetryDelayMin = 100us;
 constexpr std::chrono::microseconds kOverloadRetryDelay = 1ms;
 
@@ -226,6 +231,17 @@ bool RequestPipeline::is_valid(const Request& request) const {
           (request.data != nullptr && request.length_bytes <= kTransferBytesMax));
 }
 
+RequestPipeline::Backlog RequestPipeline::get_backlog() const {
+  Backlog backlog{.block_count = backlog_block_count_};
+  std::uint32_t stuck_count = 0;
+  for (const PendingRequest& pending : issued_) {
+    backlog.queue_time = estimate_queue_time(pending.timeline);
+    if (backlog.queue_time < kStuckTime || ++stuck_count > kStuckRequestCountMax) return backlog;
+    backlog.block_count -= count_blocks(layout, pending.request);
+  }
+  return {.block_count = backlog.block_count};
+}
+
 // Returns whether `request` would wait too long for others than its own caps. A conforming one is
 // refused only while the shards cannot serve the reservation.
 bool RequestPipeline::is_overloaded(const Request& request) const {
@@ -237,10 +253,9 @@ bool RequestPipeline::is_overloaded(const Request& request) const {
     return true;
   }
   if (is_conforming) return false;
-  const Duration queue_time = issued_.empty() || are_writes_blocked_
-                                  ? Duration{}
-                                  : estimate_queue_time(issued_.front().timeline);
-  return backlog_limit_.is_exceeded(backlog_block_count_, now, queue_time);
+  const Backlog backlog = get_backlog();
+  return backlog_limit_.is_exceeded(backlog.block_count, now,
+                                    are_writes_blocked_ ? Duration{} : backlog.queue_time);
 }
 
 Status RequestPipeline::check_backlog(const Request& request) const {
@@ -470,8 +485,9 @@ void RequestPipeline::update_backlog_limit(const PendingRequest& completed) {
   const TimePoint now = context_.timers.get_time();
   media_time_ = std::max(completed.timeline.times.media, media_time_ - media_time_ / 16);
   const Duration failover_time = completed.timeline.times.failover;
-  backlog_limit_.record_completion(completed.backlog_block_count,
-                                   estimate_queue_time(oldest) - failover_time, now);
+  const Duration age = std::max(estimate_queue_time(completed.timeline),
+                                are_writes_blocked_ ? Duration{} : get_backlog().queue_time);
+  backlog_limit_.record_completion(completed.backlog_block_count, age - failover_time, now);
   if (&oldest != &completed.timeline) return;
   // A refusal would not shorten the wait for a program that polls rarely.
   const Duration unpolled_time = context_.unpolled_time - completed.arrival_unpolled_time;

@@ -65,6 +65,12 @@ class RequestPipeline final : public qos::ScheduledRequest,
   void issue_slice();
 
  private:
+  // The incomplete requests, without the few that are stuck.
+  struct Backlog {
+    std::uint64_t block_count = 0;
+    Duration queue_time{};  // Of the oldest issued one.
+  };
+
   void on_piece_sent() override;
   void on_piece_completion(Piece& piece) override;
 
@@ -72,6 +78,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   bool is_valid(const Request& request) const;
   const wire::BaseSnapshot* find_base_snapshot(const Request& request) const;
   Status check_backlog(const Request& request) const;
+  Backlog get_backlog() const;
   bool is_overloaded(const Request& request) const;
   void record_arrivals();
   void update_burst();

@@ -117,6 +117,28 @@ TEST(BusyTest, BurstsWithinTheReservationAreSparedOnSlowShards) {
   client.wait_for_requests();
 }
 
+// The replicas of stripe 0 are on nodes 0 and 1, so only its read waits.
+TEST(BusyTest, RequestThatWaitsForItsDataDoesNotCauseRefusalsOfOthers) {
+  TestCluster cluster;
+  TestClient client{
+      cluster, TestCluster::make_lease(3, {.reservation_iops = 250}), {.bounds_latency = true}};
+  client.run(Operation::kWrite, 0, kChunkBytes, 1);
+  for (const std::uint32_t index : {0, 1}) cluster.get_node(index).device.set_hung(true);
+  ASSERT_TRUE(client.submit(Operation::kRead, 0, kChunkBytes).is_ok());
+  const TestRequest& waiting_read = client.requests.back();
+  for (int second = 0; second < 3; ++second) {
+    const std::uint64_t previous_count = client.get_volume().get_statistics().request_count;
+    for (int index = 0; index < 1000; ++index) {
+      std::ignore = client.submit(Operation::kRead, 2 * kChunkBytes, kBlockBytes);
+      cluster.loop.run_for(1ms);
+    }
+    EXPECT_GE(client.get_volume().get_statistics().request_count - previous_count,
+              second == 0 ? 250 : 1000)
+        << second;
+  }
+  EXPECT_FALSE(waiting_read.code.has_value());
+}
+
 // With this latency in the media, the volume always has more than 32 incomplete requests.
 TEST(BusyTest, RefusalsWithinTheReservationEndWithTheOverload) {
   TestCluster cluster(std::uint64_t{256} << 20, 16 << 20,
