@@ -5,13 +5,33 @@ Script: `agent_restart_loses_dirty_log`. Found by a model that tested live migra
 **How it showed.** Reads completed during a migration's copy phase. The source's agent then restarted without systemd's descriptor store, and
 QEMU reconnected. On the destination, 32 of 32 buffers had their contents from before the reads.
 
-**Cause.** QEMU 7.2 evidently discards the log of a connection that ends, without merging it.
+**Cause.** QEMU discards the log of a connection that ends, without merging it: `vhost_user_async_close` clears `started`, and the merge then returns
+at once. Its source has that line in 7.2, 8.2, 9.2 and the development branch after 11.1.
 
 **Fix.** A session that has logging enabled before its first queue starts marks all the guest's memory. It does 8 MiB in each slice, so that a
 large guest does not stall the core, and a queue stops only afterwards.
 
 **Cost.** The migration sends all memory again, also after a restart that kept the connection.
 
-**What remains.** If QEMU stays disconnected until the migration ends, no agent can reach the log. The manual says to cancel such a migration.
+## A QEMU that stays disconnected
 
-**Test.** `ReconnectedSourceTest.ConnectionThatStartsWithLoggingMarksAllMemory`.
+If the migration ends first, no agent can reach the log. With QEMU 7.2, the destination's guest then wrote its stale buffer over the block that it had read.
+No back end can complete that memory:
+
+| Option | Why not |
+|---|---|
+| Complete a read only after QEMU has merged its pages | QEMU merges once in a pass over the memory, and no message requests it. Each read would wait for a pass, which is a minute for 64 GiB at 10 Gbit/s |
+| Repeat the reads at the destination | The guest may have changed the buffer or the block since, and runs before the agent sees its rings |
+| Make the migration fail | A disconnected back end has no part in it |
+
+But the destination can notice. At a disconnection QEMU unmaps the used ring as written, so that page does migrate, and its `avail_event` is unused without
+`VIRTIO_RING_F_EVENT_IDX`. The first read under logging sets `MemoryState::kLogged` in every ring. A queue's stop, or the end of logging, clears it. A session
+that creates its inflight file and finds the mark is a destination with incomplete memory: it serves no queue until a reset, and logs why. It never asks for the
+lease, so the source's guest can resume without a loss. A bit in the ring's flags was rejected, because the specification allows only 0 and 1 there.
+
+**Cost.** Such a guest hangs even if QEMU happened to send all its read buffers.
+
+**What remains.** The destination's guest runs with the stale buffers until somebody ends it, and can send them over its network or to another disk.
+
+**Tests.** `ReconnectedSourceTest.ConnectionThatStartsWithLoggingMarksAllMemory`, `LostDirtyLogTest`, and `test_migrated_guest.py`, whose
+`test_read_reaches_the_destination_without_a_reconnection` is the expected failure.

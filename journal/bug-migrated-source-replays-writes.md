@@ -11,10 +11,19 @@ guest overwrote those blocks. Then the source's stopped QEMU reconnected, fetche
 never does. They do not keep a queue from stopping. The destination must serve such requests, so the rule needs the role from the grants.
 A timeout was rejected, because the stopped QEMU can live for any time.
 
-**Cost.** If the agent restarts while the destination has the lease, a running guest's requests wait for its next one, the migration's end or the
-destination's detach.
+**The rest of the bug.** At first the wait ended when the lease returned, because that looks like a cancelled migration. So a detach at the destination
+still made the source's QEMU repeat its writes, also one that reconnected only afterwards. But a vhost-user-blk destination has no request before the
+switch, so a handover shows that the guest has left. The attachment now records `has_handed_over` until it next accepts a request.
 
-**What remains.** If the destination detaches after the migration while the source's QEMU still lives, the source has the lease and runs the
-requests. To the agent that is a cancelled migration.
+Such a long wait must not catch a guest that runs, such as the firmware of a new QEMU, which polls for its only request. QEMU's source shows that it starts
+the queues of a stopped guest only in a reconnection. So requests do not wait if the session created the inflight file, had stopped all its queues, or did not
+begin with `SET_OWNER`. A saved session keeps that message only while the doubt lasts. Interrupts and configuration changes were rejected as probes: a guest
+with nothing completed does not react to them in its rings.
 
-**Tests.** `ReconnectedSourceTest`.
+**Cost.** A source that is resumed after the switch, and whose QEMU had lost its agent, waits with its old requests until the guest adds one. QEMU sends
+nothing at that `cont`, so the agent logs the wait, and a `stop` and `cont` end it. The record is written twice more in such a migration.
+
+**What remains.** The record follows the handover by up to 250 ms. The wait is lost if the agent crashes in that time and the destination detaches before it
+is back, and at a forced attach on the source.
+
+**Tests.** `ReconnectedSourceTest`, `SessionStoreTest.RequestsOfAReconnectedSource*`, and `test_migrated_guest.py` with QEMU.

@@ -48,6 +48,7 @@ void Attachment::save_record(const StateStore& state_store) {
   };
   recorded_size_bytes_ = record_.size_bytes;
   recorded_reservation_iops_ = record_.reservation_iops = status_.reservation_iops;
+  has_recorded_handover_ = record_.has_handed_over = status_.has_handed_over;
   has_unsaved_record_ = true;
   state_store.save_record(record_);
   has_unsaved_record_ = false;

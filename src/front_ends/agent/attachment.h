@@ -29,10 +29,12 @@ class Attachment {
   void raise_size(std::uint64_t size_bytes);
   // Takes the fields that depend on the lease.
   void update_record(const AttachmentRecord& record);
-  // Returns whether the size or the booking has changed since the last call of save_record.
+  // Returns whether the size, the booking or has_handed_over has changed since the last call of
+  // save_record.
   bool has_changed() const {
     return status_.size_bytes > recorded_size_bytes_ ||
-           status_.reservation_iops != recorded_reservation_iops_;
+           status_.reservation_iops != recorded_reservation_iops_ ||
+           status_.has_handed_over != has_recorded_handover_;
   }
   // Returns whether that call has failed.
   bool has_unsaved_record() const { return has_unsaved_record_; }
@@ -60,9 +62,10 @@ class Attachment {
  private:
   Core& core_;
   AttachmentRecord record_;
-  SharedStatus status_{record_.size_bytes, record_.reservation_iops};
+  SharedStatus status_{record_.size_bytes, record_.reservation_iops, record_.has_handed_over};
   std::atomic<std::uint64_t> recorded_size_bytes_{record_.size_bytes};
   std::atomic<std::uint64_t> recorded_reservation_iops_{record_.reservation_iops};
+  std::atomic<bool> has_recorded_handover_{record_.has_handed_over};
   std::atomic<bool> has_unsaved_record_{false};
   std::atomic<bool> needs_lease_{true};
   std::unique_ptr<ExportedVolume> volume_;  // Belongs to the core's thread.

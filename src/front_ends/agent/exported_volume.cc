@@ -29,6 +29,7 @@ ExportedVolume::ExportedVolume(Core& core, CoreBooking booking, const Attachment
       recorded_size_bytes_(record.size_bytes),
       former_names_(record.former_names),
       is_read_only_(record.is_read_only),
+      protocol_(record.protocol),
       info_{.volume_name = record.volume_name,
             .tenant = record.tenant,
             .size_bytes = record.size_bytes,
@@ -108,12 +109,23 @@ std::span<const Snapshot> ExportedVolume::get_base_snapshots() const {
 
 Status ExportedVolume::submit(Request& request) {
   core_.get_send_offload().record_request();
-  if (held_volume_) return held_volume_->submit(request);
-  return is_fenced() ? Status{StatusCode::kFenced} : Status{StatusCode::kBusy, kLeaseRetryDelay};
+  if (!held_volume_)
+    return is_fenced() ? Status{StatusCode::kFenced} : Status{StatusCode::kBusy, kLeaseRetryDelay};
+  const Status status = held_volume_->submit(request);
+  if (status.is_ok() && status_.has_handed_over) status_.has_handed_over = false;
+  return status;
+}
+
+// The requests of a fenced volume fail, so they need not wait.
+bool ExportedVolume::has_handed_over() const {
+  return !is_fenced() &&
+         (status_.has_handed_over || (held_volume_ && held_volume_->is_standby_source()));
 }
 
 void ExportedVolume::handle_lease_change() {
   raise_size(held_volume_->get_size_bytes());
+  if (protocol_ == Protocol::kVhost && held_volume_->is_standby_source())
+    status_.has_handed_over = true;
   book_reservation();
   export_->on_volume_change();
   const client::VolumeState state = held_volume_->get_state();

@@ -31,6 +31,7 @@ struct ExportEnvironment {
 struct SharedStatus {
   std::atomic<std::uint64_t> size_bytes;
   std::atomic<std::uint64_t> reservation_iops;  // The booked part, until the volume is fenced.
+  std::atomic<bool> has_handed_over;            // See AttachmentRecord.
   std::atomic<bool> is_standby{false};
 };
 
@@ -67,9 +68,7 @@ class ExportedVolume final : private nbd::Volume {
   std::uint64_t get_size_bytes() const override { return info_.size_bytes; }
   bool is_size_current() const override { return is_size_current_; }
   bool is_size_recorded() const override { return info_.size_bytes <= recorded_size_bytes_; }
-  bool is_standby_source() const override {
-    return held_volume_ && held_volume_->is_standby_source();
-  }
+  bool has_handed_over() const override;
   bool has_name(std::string_view name) const override;
   bool is_read_only() const override { return is_read_only_; }
   std::span<const Snapshot> get_base_snapshots() const override;
@@ -89,6 +88,7 @@ class ExportedVolume final : private nbd::Volume {
   bool is_size_current_ = false;
   std::set<std::string> former_names_;
   const bool is_read_only_;
+  const Protocol protocol_;
   std::vector<Snapshot> recorded_base_snapshots_;
   AttachmentInfo info_;
   TimePoint next_failover_log_time_;

@@ -23,8 +23,9 @@ class Volume {
   virtual bool is_size_current() const { return true; }
   // False while a restart would forget the size. A handshake waits for on_volume_change().
   virtual bool is_size_recorded() const { return true; }
-  // Whether this is the source of a live migration, and the destination has the lease.
-  virtual bool is_standby_source() const { return false; }
+  // Whether a live migration's destination has had the lease since this volume last accepted a
+  // request.
+  virtual bool has_handed_over() const { return false; }
   // Whether a client may select the export by `name`, which the volume has or had.
   virtual bool has_name(std::string_view /*name*/) const { return false; }
 

@@ -72,8 +72,14 @@ bool RequestDispatcher::may_be_migrated(const Queue& queue) {
   if (has_guest_run_) return false;
   const auto has_advanced = [](const Queue& other) { return other.ring->has_guest_advanced(); };
   has_guest_run_ = has_advanced(queue);
-  if (has_guest_run_ || !context_.volume.is_standby_source()) return false;
+  if (has_guest_run_ || !context_.volume.has_handed_over()) return false;
   has_guest_run_ = std::ranges::any_of(ready_queues_, has_advanced);
+  if (!has_guest_run_ && !std::exchange(has_logged_wait_, true)) {
+    logging::log_warning(
+        "the requests of a QEMU that reconnected after a migration wait until its guest adds one; "
+        "end that QEMU, or pause and resume its guest if it runs",
+        {{"volume_id", context_.serial_number}});
+  }
   return !has_guest_run_;
 }
 
@@ -158,6 +164,10 @@ void RequestDispatcher::complete_request(QueuedRequest& request, StatusCode code
   Ring::Completion completion;
   if (request.is_submitted)
     completion.capped_bytes = request.operation == Operation::kTrim ? 0 : request.get_total_bytes();
+  if (memory_.is_logging() && !is_closed_ && request.is_submitted &&
+      request.operation == Operation::kRead) {
+    on_logged_read_(*queue.ring);
+  }
   if (!is_closed_) completion.written_bytes = request.write_status(memory_, code);
   ciphertext_memory_.release(request.charged_bytes);
   end_memory_wait();

@@ -33,9 +33,12 @@ class RequestDispatcher {
   static constexpr std::size_t kRequestCountMax = 1024;
 
   // Both must outlive the dispatcher. So must a queue that has requests in flight, and its ring.
-  RequestDispatcher(DeviceContext& context, const GuestMemory& memory)
+  // It calls `on_logged_read` before it completes a read whose buffers are in the dirty log.
+  RequestDispatcher(DeviceContext& context, const GuestMemory& memory,
+                    std::function<void(const Ring&)> on_logged_read)
       : context_(context),
         memory_(memory),
+        on_logged_read_(std::move(on_logged_read)),
         retry_timer_(context.request_slice),
         ciphertext_memory_(context.memory_budget, [this] { end_memory_wait(); }) {}
 
@@ -48,6 +51,9 @@ class RequestDispatcher {
   void resume() { is_paused_ = false; }
   // Drops the completions of the requests in flight, so their queues may stop.
   void close();
+
+  // The guest has run during this session, so its rings are not those that a migration has left.
+  void record_guest_run() { has_guest_run_ = true; }
 
   bool has_requests_in_flight() const { return request_count_ > 0; }
   bool is_idle() const { return request_count_ == 0 && ready_queues_.empty(); }
@@ -81,6 +87,7 @@ class RequestDispatcher {
 
   DeviceContext& context_;
   const GuestMemory& memory_;
+  std::function<void(const Ring&)> on_logged_read_;
   IntrusiveList<Queue> ready_queues_;
   ObjectPool<QueuedRequest> requests_;
   std::size_t request_count_ = 0;
@@ -93,11 +100,12 @@ class RequestDispatcher {
   Timer part_timer_{[this] { submit_part(*split_write_); }};
   QueuedRequest* split_write_ = nullptr;
   nbd::MemoryBudget::Share ciphertext_memory_;
-  bool needs_memory_ = false;   // For the next request of the first ready queue.
-  bool has_guest_run_ = false;  // It has added a request to a ring of this session.
+  bool needs_memory_ = false;  // For the next request of the first ready queue.
+  bool has_guest_run_ = false;
   bool is_paused_ = false;
   bool is_closed_ = false;
   bool has_logged_error_ = false;
+  bool has_logged_wait_ = false;
 };
 
 }  // namespace keel::vhost

@@ -66,6 +66,7 @@ bool Session::serve_message() {
   setup_log_.record_message(*message_);
   const auto reply = device_.handle_message(*std::exchange(message_, std::nullopt));
   if (reply && type == MessageType::kGetQueueBase) setup_log_.record_queue_stop(*reply);
+  if (!device_.may_be_reconnecting()) setup_log_.record_reconnection_end();
   if (reply && !is_message_saved_) socket_.send(*reply);
   context_.request_slice();
   return true;

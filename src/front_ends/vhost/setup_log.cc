@@ -8,10 +8,10 @@ namespace {
 
 using enum MessageType;
 
-constexpr std::array kSetupOrder{kSetFeatures,     kSetBackEndChannel, kSetInflightFile,
-                                 kSetMemoryTable,  kSetLogBase,        kSetQueueSize,
-                                 kSetQueueBase,    kSetQueueAddresses, kSetQueueCall,
-                                 kSetQueueEnabled, kSetQueueKick};
+constexpr std::array kSetupOrder{kSetOwner,        kSetFeatures,     kSetBackEndChannel,
+                                 kSetInflightFile, kSetMemoryTable,  kSetLogBase,
+                                 kSetQueueSize,    kSetQueueBase,    kSetQueueAddresses,
+                                 kSetQueueCall,    kSetQueueEnabled, kSetQueueKick};
 
 std::size_t get_setup_index(MessageType type) {
   return std::ranges::find(kSetupOrder, type) - kSetupOrder.begin();
@@ -40,6 +40,8 @@ void SetupLog::record_queue_stop(const Message& reply) {
   record_message(base);
   messages_.erase({get_setup_index(kSetQueueKick), get_queue_index(base)});
 }
+
+void SetupLog::record_reconnection_end() { messages_.erase({get_setup_index(kSetOwner), 0}); }
 
 std::vector<const Message*> SetupLog::list_messages() const {
   std::vector<const Message*> messages;

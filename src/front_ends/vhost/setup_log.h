@@ -15,6 +15,8 @@ class SetupLog {
   void record_message(const Message& message);
   // `reply` answers kGetQueueBase, which has stopped a queue.
   void record_queue_stop(const Message& reply);
+  // Drops kSetOwner. See Device::may_be_reconnecting.
+  void record_reconnection_end();
 
   std::vector<const Message*> list_messages() const;
 

@@ -23,7 +23,7 @@ class MemoryVolume : public Volume, public io::Poller {
   std::uint64_t get_size_bytes() const override { return bytes.size(); }
   bool is_size_current() const override { return has_lease; }
   bool is_size_recorded() const override { return has_recorded_size; }
-  bool is_standby_source() const override { return has_handed_over; }
+  bool has_handed_over() const override { return is_handed_over; }
   bool is_read_only() const override { return !base_snapshots.empty(); }
   std::span<const Snapshot> get_base_snapshots() const override { return base_snapshots; }
   bool is_fenced() const override { return completion_code == StatusCode::kFenced; }
@@ -70,7 +70,7 @@ class MemoryVolume : public Volume, public io::Poller {
   std::vector<Snapshot> base_snapshots;
   bool is_paused = false;
   bool has_lease = true;
-  bool has_handed_over = false;
+  bool is_handed_over = false;
   bool has_recorded_size = true;
   StatusCode completion_code = StatusCode::kOk;
 

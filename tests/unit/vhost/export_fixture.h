@@ -67,6 +67,17 @@ class ExportFixture : public testing::Test {
     return run_front_end([&] { return guest->call(std::move(message)); });
   }
 
+  // As QEMU does at a pause of its guest, and at the resumption.
+  void stop_queues() {
+    for (std::uint32_t index = 0; index < guest->get_queues().size(); ++index)
+      call(make_message(MessageType::kGetQueueBase, vhost_vring_state{index, 0}));
+  }
+  void start_queues() {
+    for (std::uint64_t index = 0; index < guest->get_queues().size(); ++index)
+      call(make_message(MessageType::kSetQueueKick, index)
+               .with_descriptor(get_queue(index).get_kick_event()));
+  }
+
   DriverQueue& get_queue(std::size_t index = 0) { return guest->get_queues()[index]; }
   template <typename T>
   T* get_pointer(std::uint64_t guest_address) {

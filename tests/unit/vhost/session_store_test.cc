@@ -57,6 +57,21 @@ TEST_F(SessionStoreTest, MessageDuringTheRestartGetsItsReplyAndNoOther) {
   EXPECT_FALSE(guest->get_socket().receive().has_value());
 }
 
+TEST_F(SessionStoreTest, RequestsOfAReconnectedSourceWaitThroughRestartsUntilItsGuestResumes) {
+  volume.is_handed_over = true;
+  guest->disconnect();
+  const GuestRequest& write = submit(Operation::kWrite, 0, 512);
+  connect(*guest);
+  restart_export();
+  run_until_idle();
+  stop_queues();
+  restart_export();
+  run_until_idle();
+  EXPECT_EQ(volume.submission_count, 0);
+  start_queues();
+  EXPECT_EQ(wait_for(write), StatusCode::kOk);
+}
+
 TEST_F(SessionStoreTest, StoppedQueueStaysStopped) {
   wait_for(submit(Operation::kRead, 0, 512));
   call(make_message(MessageType::kGetQueueBase, vhost_vring_state{}));

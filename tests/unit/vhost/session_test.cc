@@ -313,6 +313,26 @@ TEST_F(SessionTest, GrowthIsAnnouncedOnce) {
   EXPECT_FALSE(channel.receive().has_value());
 }
 
+TEST_F(SessionTest, GrowthIsAnnouncedAtEachStartUntilTheFrontEndHasReadIt) {
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, descriptors.data()), 0);
+  MessageSocket channel{reactor::FileDescriptor{descriptors[0]}};
+  call(Message{MessageType::kSetBackEndChannel}.with_descriptor(
+      reactor::FileDescriptor{descriptors[1]}));
+  volume.bytes.resize(2 << 20);
+  volume_export->on_volume_change();
+  run_until_idle();
+  EXPECT_TRUE(channel.receive().has_value());
+  stop_queues();
+  start_queues();
+  EXPECT_TRUE(channel.receive().has_value());
+
+  EXPECT_EQ(run_front_end([this] { return guest->read_size_bytes(); }), 2 << 20);
+  stop_queues();
+  start_queues();
+  EXPECT_FALSE(channel.receive().has_value());
+}
+
 TEST_F(SessionTest, InvalidMessageEndsOnlyItsConnection) {
   const reactor::FileDescriptor unsealed_file{memfd_create("memory", MFD_CLOEXEC)};
   ASSERT_EQ(ftruncate(unsealed_file.get(), 1 << 20), 0);

@@ -1,0 +1,154 @@
+"""QEMU loses the source's agent during a live migration."""
+
+import json
+import signal
+import time
+
+import nbd
+import pytest
+
+from harness import MIB, wait_until
+from qtest_guest import BLOCK_BYTES, BUFFER_ADDRESS, QtestGuest
+
+# The agent checks a waiting request every 10 ms. A shorter time could only hide a failure.
+REPLAY_WAIT_SECONDS = 0.5
+
+
+class StaleBufferError(Exception):
+    pass
+
+
+@pytest.fixture
+def source(cluster, start_process, exit_stack):
+    cluster.create_volume("disk", "4MiB")
+    return QtestGuest(cluster.attach_volume("disk", "--vhost"), start_process, exit_stack)
+
+
+@pytest.fixture
+def destination(source, run_on_second_host, start_process, exit_stack):
+    path = run_on_second_host("volume", "attach", "disk", "--vhost", "--standby").stdout.strip()
+    return QtestGuest(path, start_process, exit_stack, is_incoming=True)
+
+
+def wait_for_attachment(cluster, key, value):
+    wait_until(lambda: cluster.list_attachments()[0][key] == value, f"{key} is {value}")
+
+
+def migrate_with_pending_write(cluster, source, destination):
+    """Leaves a write of ones in the ring of the source, which reconnects only after SIGCONT."""
+    cluster.run_dev("kill", "agent")
+    source.fill_buffer(1)
+    source.submit_request(is_write=True)
+    source.start_migration(destination)
+    source.finish_migration(destination)
+    source.process.send_signal(signal.SIGSTOP)
+    cluster.run_dev("start", "agent")
+    destination.wait_for_request()
+
+
+def reconnect_source(cluster, source):
+    source.process.send_signal(signal.SIGCONT)
+    wait_for_attachment(cluster, "connection_count", 1)
+    source.call_qmp("query-status")  # QEMU answers after it has set up the device.
+
+
+def detach_destination(cluster, run_on_second_host, destination):
+    destination.kill_process()
+    run_on_second_host("volume", "detach", "disk")
+    wait_for_attachment(cluster, "state", "attached")
+
+
+def is_handover_recorded(cluster):
+    record_path, = cluster.directory.glob("agent/state/*.attachment")
+    return json.loads(record_path.read_text())["has_handed_over"]
+
+
+@pytest.mark.parametrize("reconnects_first", [True, False], ids=["before", "after"])
+def test_source_repeats_no_write_after_the_destination_has_detached(
+        cluster, run_on_second_host, source, destination, reconnects_first):
+    migrate_with_pending_write(cluster, source, destination)
+    destination.write_block(2)
+    if reconnects_first:
+        reconnect_source(cluster, source)
+    detach_destination(cluster, run_on_second_host, destination)
+    if not reconnects_first:
+        wait_until(lambda: is_handover_recorded(cluster), "the agent has recorded the handover")
+        cluster.reconfigure_process("agent")
+        wait_for_attachment(cluster, "state", "attached")
+        reconnect_source(cluster, source)
+    time.sleep(REPLAY_WAIT_SECONDS)
+
+    source.kill_process()
+    cluster.detach_volume("disk")
+    handle = nbd.NBD()
+    handle.connect_uri(cluster.attach_volume("disk"))
+    assert set(handle.pread(BLOCK_BYTES, 0)) == {2}
+
+
+def test_resumed_source_continues_after_a_pause(cluster, run_on_second_host, source, destination):
+    migrate_with_pending_write(cluster, source, destination)
+    reconnect_source(cluster, source)
+    detach_destination(cluster, run_on_second_host, destination)
+    wait_until(lambda: is_handover_recorded(cluster), "the agent has recorded the handover")
+    for command in "cont", "stop", "cont":
+        source.call_qmp(command)
+    source.wait_for_request()
+
+    wait_until(lambda: not is_handover_recorded(cluster), "the agent has cleared the handover")
+    cluster.run_dev("kill", "agent")
+    source.submit_request(is_write=False)
+    cluster.run_dev("start", "agent")
+    source.wait_for_request()
+
+
+def read_during_migration(source, destination):
+    """Reads ones into a buffer that the destination has received with twos."""
+    source.write_block(1)
+    source.fill_buffer(2)
+    # These pages keep the migration in its first pass, after the buffer's page.
+    source.call_qtest("memset", 16 * MIB, 48 * MIB, 0x55)
+    source.start_migration(destination, bytes_per_second=MIB)
+    wait_until(lambda: source.call_qmp("query-migrate").get("ram", {}).get("transferred", 0) > MIB,
+               "QEMU has sent the buffer's page")
+    source.submit_request(is_write=False)
+    source.wait_for_request()
+    assert source.read_integer("b", BUFFER_ADDRESS) == 1
+
+
+@pytest.mark.parametrize("reconnects", [False, True], ids=["connected", "reconnected"])
+def test_destination_continues_with_the_data_of_a_read(cluster, source, destination, reconnects):
+    read_during_migration(source, destination)
+    if reconnects:
+        cluster.reconfigure_process("agent")
+        reconnect_source(cluster, source)
+    source.finish_migration(destination)
+    assert destination.read_integer("b", BUFFER_ADDRESS) == 1
+    destination.write_block(3)
+
+
+def test_destination_does_not_write_a_stale_buffer(cluster, source, destination):
+    read_during_migration(source, destination)
+    cluster.run_dev("kill", "agent")
+    source.finish_migration(destination)
+    source.process.send_signal(signal.SIGSTOP)
+    cluster.run_dev("start", "agent")
+    wait_for_attachment(cluster, "state", "attached")
+    destination.submit_request(is_write=True)
+    time.sleep(2 * REPLAY_WAIT_SECONDS)
+    destination.kill_process()
+
+    reconnect_source(cluster, source)
+    source.call_qmp("cont")
+    source.submit_request(is_write=False)
+    source.wait_for_request()
+    assert source.read_integer("b", BUFFER_ADDRESS) == 1
+
+
+@pytest.mark.xfail(reason="QEMU discards the dirty log of a connection that ends",
+                   raises=StaleBufferError, strict=False)
+def test_read_reaches_the_destination_without_a_reconnection(cluster, source, destination):
+    read_during_migration(source, destination)
+    cluster.run_dev("kill", "agent")
+    source.finish_migration(destination)
+    if destination.read_integer("b", BUFFER_ADDRESS) != 1:
+        raise StaleBufferError
