@@ -201,6 +201,20 @@ TEST_F(NodesTest, MemberWithCorruptBlocksPermitsNoFormat) {
   EXPECT_FALSE(send_heartbeat(0).may_format_quarantined);
 }
 
+// A store shows that it works by persisting the generation of the last reply.
+TEST_F(NodesTest, StoreIsNotHungAfterTwoSlowHeartbeatsWithoutAReply) {
+  silent_nodes = {0};
+  for (int index = 0; index < 2; ++index) {
+    advance_time(3s);
+    send_heartbeat(0);
+  }
+  EXPECT_FALSE(list_nodes(get_context()).at(0).stores.at(0).is_hung);
+  EXPECT_THAT(get_status().problems,
+              testing::Contains("shard 0 of node \"node-0\" has sent no new report yet"));
+  send_heartbeat(0);
+  EXPECT_TRUE(list_nodes(get_context()).at(0).stores.at(0).is_hung);
+}
+
 TEST_F(NodesTest, HungStoreIsAProblemAndPreventsTheMaintenanceOfOtherNodes) {
   hung_nodes = {0};
   advance_time(policy.node_timeout);

@@ -384,8 +384,8 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
   const bool is_restarted = record.instance_id != node.record.instance_id;
   if (now && is_restarted) node.start_time = *now;
   if (record.state != node.record.state) node.state_time = now;
-  if (is_restarted || record.heartbeat_number != node.record.heartbeat_number)
-    node.heartbeat_time = now;
+  const bool is_heartbeat = is_restarted || record.heartbeat_number != node.record.heartbeat_number;
+  if (is_heartbeat) node.heartbeat_time = now;
   for (auto* stores : {&record.stores, &record.former_stores}) {
     for (StoreRecord& store_record : *stores) {
       resolve_revision(store_record.grant_revision, revision);
@@ -402,7 +402,11 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
           store.return_time = *now;
         store.heartbeat_revision = revision;
         store.heartbeat_time = now;
+        store.repeated_report_count = 0;
         store.released_space.record_heartbeat(store_record.heartbeat.reconciled_revision, *now);
+      } else if (now && is_heartbeat) {
+        ++store.repeated_report_count;
+        store.repeated_report_time = *now;
       }
       store.record = store_record;
       store.booking.set_replica_cost_percent(store_record.heartbeat.replica_cost_percent);

@@ -40,6 +40,9 @@ struct StoreEntry {
   // snapshot. A node repeats the last report of a hung store, which shows nothing.
   Revision heartbeat_revision{};
   std::optional<TimePoint> heartbeat_time;
+  // The node's heartbeats since then, and the time of the last of them.
+  std::uint32_t repeated_report_count = 0;
+  TimePoint repeated_report_time;
 
   absl::btree_map<MemberId, MemberRecord> members;  // These records lack known_revision.
   std::uint64_t reader_member_count = 0;            // Of `members`.

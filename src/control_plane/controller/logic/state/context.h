@@ -78,7 +78,12 @@ struct Context {
     return store.is_current && is_recent(store.heartbeat_time);
   }
   bool is_down(const StoreEntry& store) const {
-    return !store.is_current || get_observed_time(store.heartbeat_time) >= policy.node_timeout;
+    // A store that works also repeats its report if the reply to the previous one was lost.
+    constexpr std::uint32_t kHungReportCountMin = 3;
+    const bool may_lack_reply =
+        store.repeated_report_count > 0 && store.repeated_report_count < kHungReportCountMin;
+    const auto time = may_lack_reply ? store.repeated_report_time : store.heartbeat_time;
+    return !store.is_current || get_observed_time(time) >= policy.node_timeout;
   }
   bool is_reachable(const Member& member) const { return is_up(state.get_store(member.store_id)); }
   bool is_live(const Member& member) const { return is_reachable(member) && !member.is_lost; }
