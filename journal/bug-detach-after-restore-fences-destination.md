@@ -12,5 +12,4 @@ former holder. Refusing the detach was rejected, since it may be gone. The fix h
 
 The test is `AttachmentsTest.RestoredStandbyGetsTheLeaseOfASourceThatWasReleasedBeforeItsReport`.
 
-Still open: a standby that detaches during a restore stays recorded, so `keel volume unassign` refuses until the volume's
-next attach or the host's release.
+The same tester found that such a standby [could not detach](bug-restored-standby-cannot-detach.md).

@@ -45,6 +45,8 @@ class RestoreTest : public PlannerTest {
     effect_log_ = {tracker.make_checkpoint().value()};
   }
 
+  void remove_effect_log() { effect_log_.clear(); }
+
   void restore_backup() {
     RestoredRecords records{list_records(backup_), backup_.get_revision()};
     const Revision complete_revision = replay_effects(effect_log_, records).complete_revision;
@@ -645,6 +647,84 @@ TEST_F(RestoreTest, DrainOfAStoreThatTheBackupLacksContinues) {
   finish_restore();
   EXPECT_EQ(state.get_node("node-5").record.state, api::NodeState::kActive);
   EXPECT_TRUE(state.get_node("node-5").record.stores[0].is_draining);
+}
+
+// The second restore starts from the first backup and from a later one.
+TEST_F(RestoreTest, DrainOfAStoreThatIsOfflineThroughTwoRestoresContinues) {
+  const api::StoreHeartbeat store = test::make_heartbeat(5).stores[0];
+  nodes[4].stores.push_back(store);
+  send_heartbeat(4);
+  execute_plan([](const Context& context) {
+    return plan_shard_state(context, "node-4", {{1}}, api::NodeState::kDraining);
+  });
+  nodes[4].stores.pop_back();
+  copy_effect_log();
+  restore_backup();
+  finish_restore();
+  ASSERT_FALSE(state.is_restoring());
+  copy_effect_log();
+  restore_backup();
+  finish_restore();
+  take_backup();
+  remove_effect_log();
+  restore_backup();
+  finish_restore();
+
+  nodes[4].stores.push_back(store);
+  send_heartbeat(4);
+  EXPECT_FALSE(state.get_node("node-4").record.stores.at(0).is_draining);
+  EXPECT_TRUE(state.get_node("node-4").record.stores.at(1).is_draining);
+  execute_plan([](const Context& context) {
+    return plan_shard_state(context, "node-4", {{1}}, api::NodeState::kActive);
+  });
+  send_heartbeat(4);
+  EXPECT_FALSE(state.get_node("node-4").record.stores.at(1).is_draining);
+}
+
+// Neither the node nor its stores know of a drain.
+TEST_F(RestoreTest, NodeThatTheBackupLacksIsActiveWithoutLogsAndCanBeDrainedAgain) {
+  add_nodes(1);
+  set_node_state(5, api::NodeState::kDraining);
+  restore_backup();
+  send_heartbeat(5);
+  finish_restore();
+  ASSERT_FALSE(state.is_restoring());
+  EXPECT_EQ(state.get_node("node-5").record.state, api::NodeState::kActive);
+  set_node_state(5, api::NodeState::kDraining);
+  EXPECT_EQ(state.get_node("node-5").record.state, api::NodeState::kDraining);
+}
+
+TEST_F(RestoreTest, StandbyDetachesBeforeItsFirstReportAfterTheRestore) {
+  const wire::Lease lease = reach_epoch();
+  const wire::Lease standby =
+      attach_volume({.volume_name = "a", .holder = "destination", .is_standby = true});
+  const LeaseEpoch standby_epoch = state.get_volume("a").lease.standby.value().attach_epoch;
+  take_backup();
+  restore_backup();
+  add_members_of(lease);
+  finish_restore();
+  ASSERT_TRUE(is_attached_on_host(state.get_volume("a").lease, "destination"));
+  execute_plan([&](const Context& context) {
+    return plan_detach(context, {.volume_id = standby.volume_id,
+                                 .lease_epoch = standby_epoch,
+                                 .attach_epoch = standby_epoch});
+  });
+  EXPECT_FALSE(is_attached_on_host(state.get_volume("a").lease, "destination"));
+  EXPECT_EQ(state.get_volume("a").lease.get_attachment_holder(), "host");
+}
+
+// A grant with an interim reservation equals that of a volume which overrides its reservation.
+TEST_F(RestoreTest, VolumeThatTheBackupLacksKeepsItsGrantedReservationWithoutLogs) {
+  VolumeRecord pending = create_small_volume("b");
+  pending.interim_allocation = {.size_bytes = pending.size_bytes};
+  commit_transaction({state.make_write(pending)});
+  const wire::Lease lease = attach_volume("b");
+  restore_backup();
+  send_claim(lease);
+  finish_restore();
+  const VolumeRecord& volume = state.get_volume("b");
+  EXPECT_EQ(volume.get_granted_qos(), pending.get_granted_qos());
+  EXPECT_EQ(volume.overrides.reservation_iops, pending.interim_allocation->reservation_iops);
 }
 
 TEST_F(RestoreTest, InterimReservationOfAVolumeThatTheBackupLacksIsNoOverride) {

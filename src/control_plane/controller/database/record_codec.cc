@@ -46,7 +46,7 @@ KEEL_JSON_FIELDS(controller::StoreRecord, heartbeat, grant_revision, is_inventor
                  first_generation, is_returning, is_draining, is_superseded);
 KEEL_JSON_FIELDS(controller::NodeRecord, name, failure_domain, state, instance_id, heartbeat_number,
                  start_revision, stores, former_stores, offline_shards, expected_store_count,
-                 effect_revision);
+                 effect_revision, unreported_draining_store_ids);
 KEEL_JSON_FIELDS(controller::SpaceRelease, store_id, bytes, revision);
 KEEL_JSON_FIELDS(controller::DeletionsRecord, create_request_ids, releases);
 KEEL_JSON_FIELDS(controller::TenantRecord, quota, request_ids);

@@ -13,10 +13,6 @@ namespace {
               fmt::format("cannot attach volume \"{}\": {}", volume.name, reason));
 }
 
-bool is_restored_standby(const LeaseRecord& lease, std::optional<LeaseEpoch> attach_epoch) {
-  return lease.restored_standby && lease.restored_standby->attach_epoch == attach_epoch;
-}
-
 bool is_standby_on_host(const LeaseRecord& lease, std::string_view host) {
   const std::optional<wire::StandbyInfo> standby = get_standby_info(lease);
   return standby && is_holder_on_host(standby->holder, host);
@@ -130,6 +126,10 @@ bool is_active_attachment(const LeaseRecord& lease, std::optional<LeaseEpoch> at
 
 bool is_standby_attachment(const LeaseRecord& lease, std::optional<LeaseEpoch> attach_epoch) {
   return lease.standby && lease.standby->attach_epoch == attach_epoch;
+}
+
+bool is_restored_standby(const LeaseRecord& lease, std::optional<LeaseEpoch> attach_epoch) {
+  return lease.restored_standby && lease.restored_standby->attach_epoch == attach_epoch;
 }
 
 std::optional<wire::StandbyInfo> get_standby_info(const LeaseRecord& lease) {

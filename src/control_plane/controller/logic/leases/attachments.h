@@ -18,6 +18,7 @@ inline constexpr char kUnknownHolder[] = "unknown-after-restore";
 // Returns whether the attachment has the lease, or gets it on request.
 bool is_active_attachment(const LeaseRecord& lease, std::optional<LeaseEpoch> attach_epoch);
 bool is_standby_attachment(const LeaseRecord& lease, std::optional<LeaseEpoch> attach_epoch);
+bool is_restored_standby(const LeaseRecord& lease, std::optional<LeaseEpoch> attach_epoch);
 // Returns the standby, or the one that a restore has yet to confirm.
 std::optional<wire::StandbyInfo> get_standby_info(const LeaseRecord& lease);
 bool confirms_restored_standby(const LeaseRecord& lease, const wire::LeaseReport& report);

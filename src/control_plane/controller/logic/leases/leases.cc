@@ -397,7 +397,8 @@ Transaction plan_detach(const Context& context, const wire::LeaseReport& report)
   } else if (is_active_attachment(volume.lease, report.attach_epoch)) {
     // If the attachment has a later lease, its holder has never used that.
     end_attachment(volume, /*is_releasable=*/!volume.lease.is_takeover);
-  } else if (is_standby_attachment(volume.lease, report.attach_epoch)) {
+  } else if (is_standby_attachment(volume.lease, report.attach_epoch) ||
+             is_restored_standby(volume.lease, report.attach_epoch)) {
     remove_standby(volume);
   } else if (!has_new_io) {
     return {};

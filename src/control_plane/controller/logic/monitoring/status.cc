@@ -257,7 +257,7 @@ api::VolumeInfo summarize_volume(const Context& context, const VolumeRecord& vol
     info.holder = holder;
   if (volume.lease.attach_epoch != LeaseEpoch{} && !volume.lease.has_attachment_ended)
     info.attach_epoch = volume.lease.attach_epoch;
-  if (const std::optional<StandbyRecord>& standby = volume.lease.standby) {
+  if (const std::optional<wire::StandbyInfo> standby = get_standby_info(volume.lease)) {
     info.standby_holder = standby->holder;
     info.standby_attach_epoch = standby->attach_epoch;
     info.source_holder = get_source_holder(volume.lease);

@@ -456,6 +456,7 @@ Transaction plan_heartbeat(const Context& context, const Heartbeat& heartbeat) {
   if (const NodeEntry* node = state.find_node(record.name)) {
     record.state = check_known_node(context, *node, heartbeat);
     record.former_stores = get_former_stores(state, node->record, heartbeat);
+    continue_store_drains(node->record, record);
     if (record.instance_id == node->record.instance_id)
       record.start_revision = node->record.start_revision;
     if (record.failure_domain != node->record.failure_domain)

@@ -24,7 +24,8 @@ bool describes_volume(const VolumeEffect& effect, const VolumeRecord& volume) {
 DrainEffect make_effect(const NodeRecord& node) {
   // A removed node that returns for the restore must get no members either.
   DrainEffect effect{
-      node.name, node.state == api::NodeState::kDraining || node.state == api::NodeState::kRemoved};
+      node.name, node.state == api::NodeState::kDraining || node.state == api::NodeState::kRemoved,
+      node.unreported_draining_store_ids};
   for (const auto* stores : {&node.stores, &node.former_stores})
     for (const StoreRecord& store : *stores)
       if (store.is_draining) effect.draining_store_ids.push_back(store.heartbeat.store_id);

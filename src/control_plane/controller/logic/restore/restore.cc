@@ -112,14 +112,22 @@ Record prepare_restored_record(Record record, Revision backup_revision) {
 bool apply_drain(const DrainEffect& drain, NodeRecord& node) {
   const NodeState node_state = drain.is_draining ? NodeState::kDraining : NodeState::kActive;
   bool has_changed = std::exchange(node.state, node_state) != node_state;
+  std::vector<StoreId> store_ids = drain.draining_store_ids;
   for (auto* stores : {&node.stores, &node.former_stores}) {
     for (StoreRecord& store : *stores) {
-      const bool is_draining =
-          std::ranges::count(drain.draining_store_ids, store.heartbeat.store_id) > 0;
+      const bool is_draining = std::erase(store_ids, store.heartbeat.store_id) > 0;
       has_changed |= std::exchange(store.is_draining, is_draining) != is_draining;
     }
   }
+  has_changed |= std::exchange(node.unreported_draining_store_ids, store_ids) != store_ids;
   return has_changed;
+}
+
+void continue_store_drains(const NodeRecord& previous, NodeRecord& node) {
+  node.unreported_draining_store_ids = previous.unreported_draining_store_ids;
+  for (StoreRecord& store : node.stores)
+    store.is_draining |=
+        std::erase(node.unreported_draining_store_ids, store.heartbeat.store_id) > 0;
 }
 
 void check_not_restoring(const ClusterState& state) {

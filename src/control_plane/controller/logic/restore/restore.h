@@ -16,6 +16,8 @@ Record prepare_restored_record(Record record, Revision backup_revision);
 
 // Gives the node and its stores the logged state. Returns whether that has changed the record.
 bool apply_drain(const DrainEffect& drain, NodeRecord& node);
+// Drains those of `previous.unreported_draining_store_ids` that `node` has, and keeps the others.
+void continue_store_drains(const NodeRecord& previous, NodeRecord& node);
 
 // Throws Error with kUnavailable during a restore.
 void check_not_restoring(const ClusterState& state);

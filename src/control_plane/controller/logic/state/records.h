@@ -352,6 +352,8 @@ struct NodeRecord {
   // The number of stores that the node has had, but no more than it has shards.
   std::uint64_t expected_store_count = 0;
   Revision effect_revision{};  // That of its last heartbeat.
+  // Stores that are draining according to the effect log, and have not reported since the restore.
+  std::vector<StoreId> unreported_draining_store_ids{};
 };
 
 struct LeaderRecord {
