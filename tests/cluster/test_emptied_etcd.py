@@ -88,3 +88,32 @@ def test_one_controllers_backup_stops_all_until_it_is_moved_away(start_cluster, 
     backup_path.rename(tmp_path / "kept.backup")
     cluster.reconfigure_process("controller-0")
     wait_until(lambda: "failure domain" in request_creation(), "only the lack of nodes remains")
+
+
+def test_restore_skips_the_logs_of_an_earlier_cluster_on_the_same_machines(start_cluster, tmp_path):
+    cluster = start_cluster(media="ram")
+    operator = Operator(cluster, tmp_path / "backup")
+    node_names = get_node_names(cluster)
+    # The earlier cluster's revisions must exceed those of the later one.
+    client = ApiClient(cluster)
+    for index in range(300):
+        assert client.call_api("post", "/v1/tenants", {"name": f"tenant-{index}"})[0] == 200
+    cluster.run_keel("node", "drain", "node-3")
+
+    operator.lose_database()
+    for name in node_names:
+        cluster.run_dev("kill", name)
+        cluster.get_store_path(name).unlink()
+        for path in (cluster.directory / name).glob("*.marker"):
+            path.unlink()
+    shutil.rmtree(cluster.directory / "controller-0/backup")
+    for name in "controller-0", *node_names:
+        cluster.run_dev("start", name)
+    wait_until(lambda: [len(node["stores"]) for node in cluster.query_json("node", "list")]
+               == [1] * len(node_names), "every node has a new store")
+    operator.create_disk("new")
+    operator.run_controller("backup")
+
+    operator.restore_and_finish()
+    assert {node["state"] for node in cluster.query_json("node", "list")} == {"active"}
+    operator.disks["new"].verify_volume()

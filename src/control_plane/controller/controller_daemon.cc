@@ -64,7 +64,8 @@ struct ControllerDaemon::Components {
       {config.listen, std::bind_front(&Authenticator::look_up_token, &authenticator),
        config.tls.certificate_file, config.tls.key_file,
        std::bind_front(&EffectLog::wait_until_durable, &database.get_effect_log()),
-       std::bind_front(&HeartbeatBacklog::add_heartbeat, &database.get_heartbeat_backlog())},
+       std::bind_front(&HeartbeatBacklog::add_heartbeat, &database.get_heartbeat_backlog()),
+       std::bind_front(&EffectLog::get_database_id, &database.get_effect_log())},
       collect_routes(),
       audit_log};
   RepairRunner repair_runner{

@@ -39,6 +39,7 @@ class AuditReplayTest : public testing::Test {
     EffectTracker tracker;
     tracker.load_record(std::string{kRestoreKey}, Revision{revision}, restore);
     tracker.load_record(get_record_key(volume), Revision{revision}, volume);
+    tracker.load_record(std::string{kIdentityKey}, Revision{1}, IdentityRecord{database_id});
     tracker.finish_snapshot(Revision{revision});
     log.replace_state(std::move(tracker));
   }
@@ -98,6 +99,7 @@ class AuditReplayTest : public testing::Test {
                       .size_bytes = kMiB,
                       .volume_key = keys.wrap_key({}, keys.get_newest_id())};
   Records backup;
+  std::string database_id;  // That of the next start_log.
   std::vector<std::string> problems;
 };
 
@@ -213,6 +215,51 @@ TEST_F(AuditReplayTest, RollbackIsKeptWithoutTheKeyOfALaterRotation) {
   }
   EXPECT_EQ(restore_volume().volume_id, VolumeId{2});
   EXPECT_THAT(problems, ElementsAre(HasSubstr("cluster_keys_file lacks")));
+}
+
+// An earlier release has created one of the two databases, or neither.
+TEST_F(AuditReplayTest, EffectsOfAnotherDatabaseAreSkipped) {
+  const VolumeRecord original = volume;
+  for (const auto& [other_id, own_id] : {std::pair{"", "own"}, {"other", "own"}, {"other", ""}}) {
+    remove(get_effect_log_path(path));
+    backup[std::string{kIdentityKey}] = IdentityRecord{own_id};
+    EffectLog log{path};
+    database_id = other_id;
+    volume = original;
+    start_log(log, 50);
+    commit_rollback(log, 500, VolumeId{2});
+    log.wait_until_durable();
+    EXPECT_EQ(restore_volume().volume_id, VolumeId{1});
+    EXPECT_THAT(problems, ElementsAre(HasSubstr("database_id")));
+
+    database_id = own_id;
+    volume = original;
+    start_log(log, 50);
+    volume.size_bytes += kMiB;
+    commit_volume(log, 101);
+    EXPECT_EQ(restore_volume().volume_id, VolumeId{1});
+    EXPECT_EQ(restore_volume().size_bytes, volume.size_bytes);
+    EXPECT_THAT(problems, IsEmpty());
+  }
+}
+
+TEST_F(AuditReplayTest, OnlyLaterRevocationsOfAnotherDatabaseAreReplayed) {
+  backup[std::string{kIdentityKey}] = IdentityRecord{"own"};
+  const auto add_revocation = [&](std::int64_t seconds, const char* secret) {
+    const TokenRecord token{.info = {.sha256 = security::compute_sha256(secret)}};
+    add_request(seconds, api::kRevokePath, {{"sha256", security::format_hex(token.info.sha256)}},
+                200, 0);
+    return get_record_key(token);
+  };
+  const std::string earlier_key = add_revocation(-1000, "earlier");
+  const std::string later_key = add_revocation(1000, "later");
+  add_resize("1", 9 * kMiB);
+  EXPECT_EQ(restore_volume().size_bytes, kMiB);
+  RestoredRecords records{backup, kBackupRevision};
+  replay_audit_logs({&path, 1}, absl::FromUnixSeconds(kBackupSeconds), keys, records);
+  const Records restored = std::move(records).finish_records(keys);
+  EXPECT_FALSE(restored.contains(earlier_key));
+  EXPECT_TRUE(std::get<TokenRecord>(restored.at(later_key)).is_revoked);
 }
 
 TEST_F(AuditReplayTest, RequestsThatTimedOutLongBeforeTheBackupAreIgnored) {

@@ -811,6 +811,8 @@ TEST_F(RestoreTest, NodeKeepsTheLastEffectRevisionOfItsOwnCluster) {
   EXPECT_EQ(select_revision(Revision{2}, Revision{3}), Revision{3});
   EXPECT_EQ(select_revision(Revision{4}, Revision{3}), Revision{4});
   EXPECT_EQ(select_revision(kBaseRevision, Revision{3}), Revision{3});
+  EXPECT_EQ(select_revision(kBaseRevision, Revision{}), Revision{});
+  EXPECT_EQ(select_revision(Revision{4}, Revision{}), std::nullopt);
   state = {};
   EXPECT_EQ(select_revision(kBaseRevision, Revision{3}), std::nullopt);
 }

@@ -22,8 +22,11 @@ namespace {
 namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
-// The contents of all files.
+// The lines of all files that concern one backup.
 struct Logs {
+  const std::string database_id;
+  const absl::Time backup_time;
+  bool has_other_database = false;
   std::vector<Effects> effects;
   std::vector<LoggedRequest> requests;
   // The highest effect_revision of a request's line, which lines of earlier releases lack.
@@ -50,7 +53,6 @@ void add_request(const Json& line, absl::Time time, Logs& logs) {
   constexpr auto kReplayedPaths =
       std::to_array<std::string_view>({kRevokePath, kUpdatePath, kRollbackPath, kAssignPath,
                                        kUnassignPath, kRotateKeyPath, kDetachPath});
-  logs.effect_revision = std::max(logs.effect_revision, line.value("effect_revision", Revision{}));
   LoggedRequest request{.time = time, .path = line.value("path", "")};
   if (!line.contains("token") || (line["status"] != 200 && line["status"] < 500) ||
       std::ranges::count(kReplayedPaths, request.path) == 0)
@@ -65,6 +67,14 @@ void add_request(const Json& line, absl::Time time, Logs& logs) {
   logs.requests.push_back(std::move(request));
 }
 
+// The other database is an earlier cluster, or the emptied etcd before this restore. A token that
+// was revoked in the latter must stay revoked.
+void add_later_revocations(const Json& line, absl::Time time, Logs& logs) {
+  logs.has_other_database = true;
+  if (time >= logs.backup_time - kClockDifferenceMax && line.value("path", "") == api::kRevokePath)
+    add_request(line, time, logs);
+}
+
 // Returns the line's time, or nothing if it is damaged. A crash or a full disk may cut a line
 // short.
 std::optional<absl::Time> read_line(const std::string& line, Logs& logs) try {
@@ -72,13 +82,19 @@ std::optional<absl::Time> read_line(const std::string& line, Logs& logs) try {
   absl::Time time;
   if (!absl::ParseTime(absl::RFC3339_full, json.value("time", ""), &time, nullptr))
     return std::nullopt;
+  if (!json.contains(kEffectsKey) && !json.contains("status")) return std::nullopt;
+  if (json.value("database_id", "") != logs.database_id) {
+    add_later_revocations(json, time, logs);
+    return time;
+  }
   if (json.contains(kEffectsKey)) {
     logs.effects.push_back(decode_effects(line));
-  } else if (json.contains("status")) {
-    add_request(json, time, logs);
   } else {
-    return std::nullopt;
+    logs.effect_revision =
+        std::max(logs.effect_revision, json.value("effect_revision", Revision{}));
+    add_request(json, time, logs);
   }
+  logs.end_time = std::max(logs.end_time, std::optional{time});
   return time;
 } catch (const Json::exception&) {
   return std::nullopt;
@@ -93,7 +109,6 @@ void read_file(const fs::path& path, Logs& logs) {
   for (std::string line; std::getline(file, line); ++line_count) {
     const std::optional<absl::Time> time = read_line(line, logs);
     if (!start_time) start_time = time;
-    logs.end_time = std::max(logs.end_time, time);
   }
   if (!file.eof()) reactor::throw_system_error("read", path.native());
   if (line_count > 0 && !start_time)
@@ -144,7 +159,7 @@ std::set<security::ClusterKeyId> remove_undecryptable_effects(std::vector<Effect
 AuditReplayResult replay_audit_logs(std::span<const fs::path> paths, absl::Time backup_time,
                                     const security::ClusterKeys& cluster_keys,
                                     RestoredRecords& records) {
-  Logs logs;
+  Logs logs{records.get_database_id(), backup_time};
   for (const fs::path& path : add_effect_logs(paths)) read_file(path, logs);
   replay_revocations(logs.requests, records);
 
@@ -159,7 +174,10 @@ AuditReplayResult replay_audit_logs(std::span<const fs::path> paths, absl::Time 
     problems.push_back(fmt::format("they need the cluster key {}, which cluster_keys_file lacks",
                                    security::format_hex(id)));
   }
-  if (!logs.end_time) problems.emplace_back("they are empty");
+  if (!logs.end_time) {
+    problems.emplace_back(logs.has_other_database ? "no line has the backup's database_id"
+                                                  : "they are empty");
+  }
   if (!is_complete) {
     problems.push_back(fmt::format(
         "an audit log has effect_revision={}, but the effect logs (audit.effects.log) {}",

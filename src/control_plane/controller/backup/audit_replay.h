@@ -18,8 +18,8 @@ struct AuditReplayResult {
 };
 
 // Applies the later effects (logic/restore/effects.h) to a backup's `records`. Also reads the
-// effect logs beside each of `paths`. Throws Error unless each path is an audit log or an effect
-// log.
+// effect logs beside each of `paths`, and skips the lines of other databases. Throws Error unless
+// each path is an audit log or an effect log.
 AuditReplayResult replay_audit_logs(std::span<const std::filesystem::path> paths,
                                     absl::Time backup_time,
                                     const security::ClusterKeys& cluster_keys,

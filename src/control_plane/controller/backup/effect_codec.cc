@@ -15,7 +15,8 @@ struct EncodedRecord {
 struct EffectLine {
   std::string time;
   Effects effects;
-  std::vector<EncodedRecord> records;  // Each VolumeEffect::record.
+  std::vector<EncodedRecord> records;      // Each VolumeEffect::record.
+  std::optional<std::string> database_id;  // As in a request's line.
 };
 
 }  // namespace
@@ -28,7 +29,7 @@ KEEL_JSON_FIELDS(controller::StoreGeneration, store_id, generation);
 KEEL_JSON_FIELDS(controller::Effects, previous_revision, revision, volumes, revoked_tokens,
                  cluster_key_id, generations, base_revision, backup_revision, drains);
 KEEL_JSON_FIELDS(controller::EncodedRecord, key, value);
-KEEL_JSON_FIELDS(controller::EffectLine, time, effects, records);
+KEEL_JSON_FIELDS(controller::EffectLine, time, effects, records, database_id);
 
 }  // namespace keel::api
 
@@ -36,6 +37,7 @@ namespace keel::controller {
 
 std::string encode_effects(const Effects& effects, absl::Time time) {
   EffectLine line{absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", time, absl::UTCTimeZone()), effects};
+  if (!effects.database_id.empty()) line.database_id = effects.database_id;
   for (const VolumeEffect& effect : effects.volumes) {
     if (!effect.record) continue;
     line.records.push_back({get_record_key(*effect.record),
@@ -58,6 +60,7 @@ Effects decode_effects(std::string_view line) {
   }
   for (VolumeEffect& effect : decoded.effects.volumes)
     effect.record = volumes[effect.state.volume_id];
+  decoded.effects.database_id = decoded.database_id.value_or("");
   return std::move(decoded.effects);
 }
 

@@ -76,6 +76,11 @@ Revision EffectLog::get_confirmed_revision() const {
   return confirmed_revision_;
 }
 
+std::string EffectLog::get_database_id() const {
+  const std::scoped_lock lock(mutex_);
+  return tracker_.get_database_id();
+}
+
 std::optional<std::string> EffectLog::get_error() const {
   const std::scoped_lock lock(mutex_);
   if (error_ || queue_.empty() || BootClock::now() - queue_.front().time < kWriteTimeout)

@@ -35,6 +35,7 @@ class EffectLog {
   // Returns the revision of the last change that is durable, or that wait_until_durable has let a
   // request confirm. It is zero until this process has seen a change.
   Revision get_confirmed_revision() const;
+  std::string get_database_id() const;
   // Returns why the file lacks an effect, if it does for longer than usual.
   std::optional<std::string> get_error() const;
 

@@ -15,7 +15,6 @@
 namespace keel::controller {
 namespace {
 
-constexpr absl::Duration kClockDifferenceMax = absl::Minutes(1);
 constexpr std::size_t kDetachedEpochCountMax = 16;
 
 struct Rollback {

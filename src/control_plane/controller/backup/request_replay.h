@@ -9,6 +9,9 @@
 
 namespace keel::controller {
 
+// The largest difference between the clocks of control machines that a replay tolerates.
+inline constexpr absl::Duration kClockDifferenceMax = absl::Minutes(1);
+
 struct LoggedRequest {
   absl::Time time;
   std::string path;

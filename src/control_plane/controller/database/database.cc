@@ -339,7 +339,7 @@ void Database::follow_etcd(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     std::string error_message;
     try {
-      if (needs_snapshot_) load_snapshot();
+      while (needs_snapshot_) load_snapshot();
       BatchQueue<DecodedRevision> queue{kQueuedRevisionCountMax,
                                         std::bind_front(&Database::apply_revisions, this)};
       const auto on_revision = [&](std::span<const EtcdEntry> entries) {
@@ -387,6 +387,14 @@ void Database::load_snapshot() {
     effects.load_record(record_key, entry.revision, record);
     if (entry.key != head_key_) backup.records[record_key] = entry.value.value();
   });
+  // Such a database has no backup yet, which its later log lines would no longer match.
+  if (effects.get_database_id().empty() && state.get_nodes().empty() &&
+      !state.has_volume_history()) {
+    const IdentityRecord identity{fmt::format("{:016x}", generate_secure_random())};
+    commit_with_head(
+        {{config_.etcd_prefix + std::string{kIdentityKey}, encode_record(identity), Revision{}}});
+    return;
+  }
   backup.revision = revision;
   loss_detector_.inspect_backup(backup, config_.backup_directory / ContinuousBackup::kFileName);
   backup_.replace_records(std::move(backup));

@@ -123,6 +123,7 @@ class Database {
   Context get_context();
 
   void follow_etcd(const std::stop_token& stop);
+  // Gives a new database its IdentityRecord instead, and then leaves needs_snapshot_ set.
   void load_snapshot();
   // Returns nothing if the revision does not continue the cache.
   std::optional<DecodedRevision> decode_revision(std::span<const EtcdEntry> entries);

@@ -55,6 +55,7 @@ KEEL_JSON_FIELDS(controller::ClusterKeyRecord, current_id);
 KEEL_JSON_FIELDS(controller::RestoreRecord, base_revision, phase, backup_revision,
                  complete_revision, drains);
 KEEL_JSON_FIELDS(controller::OrphanRecord, store_id, entry);
+KEEL_JSON_FIELDS(controller::IdentityRecord, database_id);
 KEEL_JSON_FIELDS(controller::LeaderRecord, name);
 KEEL_JSON_FIELDS(controller::AdmissionRecord, recovery, claim_id);
 
@@ -128,6 +129,7 @@ Record decode_value(std::string_view key, const std::string& value) {
   if (key.starts_with(kOrphanKeyPrefix)) return decode_envelope<OrphanRecord>(value);
   if (key.starts_with(kLoggedVolumeKeyPrefix)) return decode_envelope<LoggedVolumeRecord>(value);
   if (key == kRestoreKey) return decode_envelope<RestoreRecord>(value);
+  if (key == kIdentityKey) return decode_envelope<IdentityRecord>(value);
   if (key == kLeaderKey) return decode_envelope<LeaderRecord>(value);
   if (key == kAdmissionKey) return decode_envelope<AdmissionRecord>(value);
   return std::monostate{};  // A key that this version has no use for.

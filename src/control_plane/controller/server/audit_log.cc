@@ -40,6 +40,7 @@ Json describe_event(const AuditEvent& event) {
   if (!event.object.empty()) line["object"] = event.object;
   line["status"] = event.status;
   if (!event.error_message.empty()) line["error"] = event.error_message;
+  if (!event.database_id.empty()) line["database_id"] = event.database_id;
   if (event.token != nullptr) line["effect_revision"] = event.effect_revision;
   return line;
 }

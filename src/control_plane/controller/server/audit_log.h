@@ -20,6 +20,7 @@ struct AuditEvent {
   std::string_view object;
   int status = 0;
   std::string_view error_message;
+  std::string database_id{};  // See IdentityRecord.
   // The revision of the last effect so far, by which a restore notices an incomplete effect log.
   Revision effect_revision{};
 };

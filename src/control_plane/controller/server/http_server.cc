@@ -216,7 +216,8 @@ class HttpServer::Dispatcher {
     audit_log_.record_event(
         {call.exchange->client_address, call.token ? &*call.token : nullptr, request.method,
          request.path, request.query, request.body, call.audit_object, response.status,
-         error_message, call.token ? options_.wait_for_effects() : Revision{}},
+         error_message, options_.get_database_id(),
+         call.token ? options_.wait_for_effects() : Revision{}},
         BootClock::now());
   }
 

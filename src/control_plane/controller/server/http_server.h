@@ -27,6 +27,7 @@ struct HttpServerOptions {
   std::function<Revision()> wait_for_effects = [] { return Revision{}; };
   // The server keeps the result while a node's heartbeat waits for a thread or is in its route.
   std::function<std::shared_ptr<void>()> track_heartbeat = [] { return nullptr; };
+  std::function<std::string()> get_database_id = [] { return std::string{}; };
 };
 
 // Serves JSON over HTTPS, from construction to destruction.

@@ -51,6 +51,7 @@ std::optional<Effects> EffectTracker::apply_writes(Revision revision, const Tran
   if (was_restoring || reported_revision_ == Revision{}) return make_checkpoint();
   if (!effects.has_change() && !is_periodic) return std::nullopt;
   if (is_periodic) effects.generations = list_generations();
+  effects.database_id = database_id_;
   reported_revision_ = revision;
   return effects;
 }
@@ -62,7 +63,8 @@ std::optional<Effects> EffectTracker::make_checkpoint() {
                      .revoked_tokens = {revoked_tokens_.begin(), revoked_tokens_.end()},
                      .cluster_key_id = cluster_key_id_,
                      .generations = list_generations(),
-                     .backup_revision = restore_.backup_revision};
+                     .backup_revision = restore_.backup_revision,
+                     .database_id = database_id_};
   if (restore_.base_revision != Revision{}) checkpoint.base_revision = restore_.base_revision;
   for (const auto& [key, effect] : volumes_) checkpoint.volumes.push_back(effect);
   for (const auto& [name, effect] : drains_) checkpoint.drains.push_back(effect);
@@ -108,6 +110,8 @@ void EffectTracker::apply_other_record(const Record& record, Effects& effects) {
   if (const auto* cluster_key = std::get_if<ClusterKeyRecord>(&record))
     effects.cluster_key_id = cluster_key_id_ = cluster_key->current_id;
   if (const auto* restore = std::get_if<RestoreRecord>(&record)) restore_ = *restore;
+  if (const auto* identity = std::get_if<IdentityRecord>(&record))
+    database_id_ = identity->database_id;
   if (const auto* node = std::get_if<NodeRecord>(&record)) {
     const DrainEffect drain = make_effect(*node);
     DrainEffect& last_drain =

@@ -39,6 +39,7 @@ struct Effects {
   std::optional<Revision> base_revision;
   std::optional<Revision> backup_revision;
   std::vector<DrainEffect> drains{};
+  std::string database_id{};  // See IdentityRecord.
 
   bool is_checkpoint() const { return previous_revision == Revision{}; }
   bool has_change() const {
@@ -60,6 +61,8 @@ class EffectTracker {
                                       bool is_periodic = false);
   std::optional<Effects> make_checkpoint();
 
+  const std::string& get_database_id() const { return database_id_; }
+
  private:
   bool is_restoring() const { return restore_.phase != api::RestorePhase::kFinished; }
   std::vector<VolumeEffect> apply_volume_writes(const Transaction& writes);
@@ -75,6 +78,7 @@ class EffectTracker {
   std::map<std::string, std::vector<StoreGeneration>> generations_;
   std::map<std::string, DrainEffect> drains_;
   RestoreRecord restore_;
+  std::string database_id_;
 };
 
 }  // namespace keel::controller

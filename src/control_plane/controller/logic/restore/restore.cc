@@ -213,11 +213,12 @@ std::optional<Revision> select_effect_revision(const ClusterState& state,
                                                const api::Heartbeat& heartbeat,
                                                Revision confirmed_revision) {
   // A database that may have replaced a lost one must not erase what the node knows of that one.
-  if (confirmed_revision == Revision{} || !state.has_volume_history()) return std::nullopt;
+  if (!state.has_volume_history()) return std::nullopt;
   // A revision that this database has not reached comes from the node's previous cluster.
   const Revision known_revision = heartbeat.effect_revision.value_or(Revision{});
-  return known_revision > state.get_revision() ? confirmed_revision
-                                               : std::max(known_revision, confirmed_revision);
+  if (known_revision > state.get_revision()) return confirmed_revision;
+  if (confirmed_revision == Revision{}) return std::nullopt;
+  return std::max(known_revision, confirmed_revision);
 }
 
 void check_log_end(const ClusterState& state) {

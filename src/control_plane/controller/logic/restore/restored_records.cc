@@ -36,6 +36,11 @@ Revision RestoredRecords::get_base_revision() const {
   return restore == nullptr ? Revision{} : restore->base_revision;
 }
 
+std::string RestoredRecords::get_database_id() const {
+  const auto* identity = find_record<IdentityRecord>(records_, kIdentityKey);
+  return identity == nullptr ? "" : identity->database_id;
+}
+
 VolumeRecord* RestoredRecords::find_volume(VolumeId volume_id, std::string_view tenant) {
   const auto entry = volumes_.find(volume_id);
   return entry == volumes_.end() || entry->second.tenant != tenant ? nullptr : &entry->second;

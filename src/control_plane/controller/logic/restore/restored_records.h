@@ -17,6 +17,7 @@ class RestoredRecords {
   Revision get_backup_revision() const { return backup_revision_; }
   // Returns zero if the backup's database had never been restored.
   Revision get_base_revision() const;
+  std::string get_database_id() const;
 
   const std::map<VolumeId, VolumeRecord>& get_volumes() const { return volumes_; }
   // Both return null unless `tenant` has that volume. The second omits predecessors.

@@ -411,6 +411,12 @@ struct ClusterKeyRecord {
   security::ClusterKeyId current_id{};  // This cluster key wraps the keys of new volumes.
 };
 
+// Distinguishes the log lines of databases that have run on the same machines. A restore keeps the
+// backup's. A database that an earlier release has created has none, like that release's lines.
+struct IdentityRecord {
+  std::string database_id;
+};
+
 // What is being drained of one node.
 struct DrainEffect {
   std::string node_name;
@@ -468,7 +474,7 @@ struct OrphanRecord {
 using Record =
     std::variant<std::monostate, VolumeRecord, SnapshotRecord, NodeRecord, LeaderRecord,
                  AdmissionRecord, DeletionsRecord, TenantRecord, TokenRecord, ClusterKeyRecord,
-                 RestoreRecord, OrphanRecord, DeletedIoRecord, LoggedVolumeRecord>;
+                 RestoreRecord, OrphanRecord, DeletedIoRecord, LoggedVolumeRecord, IdentityRecord>;
 
 inline constexpr std::string_view kVolumeKeyPrefix = "volumes/";
 inline constexpr std::string_view kSnapshotKeyPrefix = "snapshots/";
@@ -481,6 +487,7 @@ inline constexpr std::string_view kClusterKeyKey = "cluster-key";
 inline constexpr std::string_view kOrphanKeyPrefix = "orphans/";
 inline constexpr std::string_view kLoggedVolumeKeyPrefix = "logged-volumes/";
 inline constexpr std::string_view kRestoreKey = "restore";
+inline constexpr std::string_view kIdentityKey = "identity";
 inline constexpr std::string_view kLeaderKey = "leader";
 inline constexpr std::string_view kAdmissionKey = "admission";
 
