@@ -25,8 +25,8 @@ unknown nodes count as missing.
 | A record in etcd | A new cluster with one stray node would need a new command to clear it. A restart clears the heartbeat |
 | The audit log as evidence | It lies on the same machine as the backup, and a new cluster would have to delete logs that must be kept |
 
-**What remains.** A controller on a new machine that has heard from no old node and no holder has the same inputs as that of a new cluster. If the
-first node to report has neither its disk nor a `state_directory`, it formats the mount point.
+**What remains.** A controller on a new machine that has heard from no old node and no holder has the same inputs as that of a new cluster. Only the
+node can then tell, by its [marker](bug-restore-formats-missing-store.md).
 
 A model that tested these fixes found that they covered only the default tenant (`empty_etcd_fences_tenant_volume`). An emptied database
 lacks every other tenant, and that `not_found` came before the check of its history. A resuming attach now has that check first.

@@ -21,8 +21,13 @@ installations without a change of their configuration.
 
 **Cost.** A disk that is added during a restore needs `keel node format`, and so do the emptied disks of a node that joins a new cluster under its old name.
 
-**What remains.** A node has no marker if it runs without systemd and without `state_directory`, if that directory is on the unmounted disk itself,
-or until it has served once with this release.
+**Second fix.** A node without systemd and without `state_directory` had no marker, and neither had one whose directory was on the unmounted disk.
+The first now keeps it beside its configuration file, which belongs to one cluster. A node whose directory is missing or not writable cannot know
+that it is new, so it says `has_had_store` and logs why. Its first start then needs `keel node format`. Requiring `state_directory` was rejected,
+because existing nodes would no longer start.
+
+**What remains.** A node has no marker until it has served once with this release, or if its directory does not survive a restart. It then equals a
+new node bit for bit.
 
 **Tests.** `RestoreTest.BlankShardThatTheBackupLacksIsNotFormatted` and `EmptyDatabasePermitsNoFormatOfAMissingStore`,
 `NodeDaemonTest.NodeReportsAfterARestartThatItHasHadAStore`, and `test_store_marker.py`.

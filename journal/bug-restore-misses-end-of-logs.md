@@ -20,15 +20,43 @@ such a change with noticing it.
 
 **Cost.** About 25 bytes in each heartbeat, and at most one small file write for each heartbeat that follows a change.
 
+## A recent disk image was accepted
+
+**Symptom.** A node started during a restore from an image of the last minute of the logs, or from any image if the backup
+lacked its store. If the holder and the other member of a pair were gone too, the volume had old data.
+
+**Cause.** Only the controllers knew a store's generation, and they log it once a minute. The first conclusion was that
+such an image equals the disk of a node that stopped at that moment. That is true of the image, but other machines can know
+that the node went on.
+
+**Fix.** Each heartbeat's reply has the recorded generations of the node's stores and of those of the next two nodes. The
+node keeps them, and returns them while a controller sends none. A restore raises its records to them, and the ordinary
+check refuses the image. They are values that the lost database had recorded, so nothing is refused that it would have
+accepted.
+
+The image may report first, and overtake those values with the generations that the restored database issues. The record
+therefore keeps the generation of its first report, and the comparison uses that one. A restarted store does not serve
+before the restore ends, by which time every node has reported.
+
+| Option | Result |
+|---|---|
+| Compare the members | Already done. A witness knows nothing of a pair's writes, so it cannot expose the only surviving replica |
+| Log the generations with each heartbeat | About 240 KB/s for 4,800 stores, by calculation, and a copy of the log is still minutes old |
+| Keep only the node's own generations | The image of a virtual machine includes its `state_directory` |
+| Issue no generations during a restore | Every store would count as hung |
+
+**Cost.** About 50 bytes for each of those stores in each reply, and one small file write for each heartbeat, at most two a
+second. The controller signs the list: the first version let a compromised node have other nodes' stores refused.
+An image is still accepted if all three nodes are gone or rolled back, because nothing that survives then knows more.
+
+**Tests.** `RestoreTest.DiskImage*`, `RestoreTest.RecordedGenerations*` and `test_restore_disk_image.py`.
+
 ## What remains, and why
 
 - A change in the last heartbeat interval before the loss has reached no node. If its log is lost too, nothing that
   survives depends on it. Only confirming each change after a node has stored it would close that, and a revocation
-  would then need a running node.
-- A store's generation rises with each heartbeat, and only the controllers know it. An image from after the last logged
-  one is, bit for bit, the disk of a node that stopped at that moment, which must be accepted. Other members' progress
-  exposes it wherever one of them is newer. Logging more often narrows the minute, but `latest.backup` already has 5 s.
-  The expected failure is `RestoreTest.DiskImageFromAfterTheLastLoggedGenerationIsRefused`.
+  would then need a running node, and each attach would wait for a heartbeat. The expected failure is
+  `RestoreTest.LogThatLacksAChangeOfTheLastHeartbeatIntervalIsReported`.
 - Earlier releases logged requests, and no new code changes those files. A rollback's line lacks the members that it
   chose, and a release's line has only a host's name, without the volumes and epochs that it ended.
 

@@ -6,7 +6,8 @@
 
 namespace keel::node {
 
-EffectRevisionFile::EffectRevisionFile(const NodeConfig& node) : file_(node, "revision") {
+EffectRevisionFile::EffectRevisionFile(const NodeConfig& node)
+    : file_(node.state_directory, node.name, "revision") {
   if (std::uint64_t value = 0; std::ifstream{file_.get_path()} >> value)
     revision_ = written_revision_ = Revision{value};
 }

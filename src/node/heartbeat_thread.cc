@@ -29,6 +29,7 @@ HeartbeatThread::HeartbeatThread(const NodeConfig& node, std::deque<ShardThread>
                  .instance_id = generate_random<std::uint64_t>()},
       store_marker_(node),
       effect_revision_file_(node),
+      generation_file_(node),
       stop_signal_(stop_request_.get_future()),
       thread_(
           reactor::start_thread_on_cpus("keel-heartbeat", cpus, [this] { send_heartbeats(); })) {}
@@ -83,6 +84,7 @@ bool HeartbeatThread::collect_reports() {
   }
   heartbeat_.has_had_store = store_marker_.is_set();
   heartbeat_.effect_revision = effect_revision_file_.get_revision();
+  heartbeat_.recorded_generations = generation_file_.get_unconfirmed_generations();
   heartbeat_.allocations = allocation_filter_.select_allocations(reports, BootClock::now());
   const std::scoped_lock lock(report_mutex_);
   node_report_.shards = std::move(reports);
@@ -95,9 +97,11 @@ bool HeartbeatThread::exchange_heartbeat() {
     const api::HeartbeatReply reply = client_.send_heartbeat(heartbeat_);
     for (ShardThread& shard : shards_) shard.apply_reply(reply);
     effect_revision_file_.update_revision(reply.effect_revision);
+    generation_file_.update_generations(reply.recorded_generations, BootClock::now());
     const std::scoped_lock lock(report_mutex_);
     node_report_.heartbeat_time = BootClock::now();
   } catch (const Error& error) {
+    generation_file_.update_generations(std::nullopt, BootClock::now());
     if (heartbeat_.allocations) allocation_filter_.clear_sent_allocations();
     const bool is_stopping = stop_signal_.wait_for(0s) == std::future_status::ready;
     if (last_error_ != error.what() && !is_stopping) {

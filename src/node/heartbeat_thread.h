@@ -9,6 +9,7 @@
 #include "control_plane/api/control_client.h"
 #include "node/allocation_filter.h"
 #include "node/effect_revision_file.h"
+#include "node/generation_file.h"
 #include "node/shard_thread.h"
 #include "node/store_marker.h"
 
@@ -45,6 +46,7 @@ class HeartbeatThread {
   api::Heartbeat heartbeat_;
   StoreMarker store_marker_;
   EffectRevisionFile effect_revision_file_;
+  GenerationFile generation_file_;
   AllocationFilter allocation_filter_{BootClock::now()};
   std::string last_error_;
   mutable std::mutex report_mutex_;

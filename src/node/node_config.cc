@@ -150,6 +150,7 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
   node.disk_shard_count = root.get_integer("disk_shard_count", 1, kDiskShardCountMax, 1);
   if (root.has_key("calibration_file")) node.calibration_file = root.get_path("calibration_file");
   node.state_directory = read_state_directory(root);
+  node.config_directory = std::filesystem::absolute(path).parent_path();
   node.map_cache_bytes =
       read_size(root, "map_cache", kMapCacheBytesMin, kTebibyte, node.map_cache_bytes);
   node.heartbeat_interval =

@@ -77,6 +77,7 @@ struct NodeConfig {
   std::optional<metrics::MetricsConfig> metrics_config;
   std::vector<ShardConfig> shards;
   std::optional<std::filesystem::path> state_directory{};
+  std::optional<std::filesystem::path> config_directory{};  // The directory of the loaded file.
 };
 
 // Throws Error with kInvalidArgument.

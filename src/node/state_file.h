@@ -12,17 +12,19 @@ namespace keel::node {
 // loss of etcd, and that must not depend on the shards' disks.
 class StateFile {
  public:
-  StateFile(const NodeConfig& node, std::string_view extension);
+  StateFile(const std::optional<std::filesystem::path>& directory, std::string_view node_name,
+            std::string_view extension);
 
-  // Is empty without a state_directory.
+  // Is empty without a directory.
   const std::filesystem::path& get_path() const { return path_; }
-  // Replaces the file in another thread, so that a slow disk delays no heartbeat, and logs a
-  // failure. Returns false, and does nothing, while the previous write is in progress.
+  // Replaces the file in another thread, so that a slow disk delays no heartbeat, and logs the
+  // first of consecutive failures. Returns false, and does nothing, while the previous write is in
+  // progress.
   bool start_write(std::string contents);
 
  private:
   std::filesystem::path path_;
-  std::future<void> write_result_;
+  std::future<bool> write_result_;  // Whether the write has succeeded.
 };
 
 }  // namespace keel::node

@@ -9,7 +9,8 @@ namespace keel::node {
 // disks from those of a new node.
 class StoreMarker {
  public:
-  // Reads the file. Without a state_directory, the marker lasts only as long as the process.
+  // Reads the file. Without a state_directory, it lies in the config_directory. The marker
+  // counts as set if that directory is missing or not writable.
   explicit StoreMarker(const NodeConfig& node);
 
   bool is_set() const { return is_set_; }

@@ -1,12 +1,26 @@
 """A node whose disk is not mounted, and a controller that runs on an emptied etcd."""
 
+import re
+
+import pytest
+
 from harness import wait_until
 from restore_operator import Operator
 
 
-def test_emptied_database_lets_a_node_format_only_on_request(start_cluster, tmp_path):
+@pytest.mark.parametrize("state_directory", [".", None, "missing"])
+def test_emptied_database_lets_a_node_format_only_on_request(start_cluster, tmp_path,
+                                                             state_directory):
     cluster = start_cluster(media="ram")
-    wait_until(lambda: list((cluster.directory / "node-0").glob("*.marker")), "the marker exists")
+    marker_path = cluster.directory / "node-0/node-node-0.marker"
+    cluster.run_dev("kill", "node-0")
+    marker_path.unlink(missing_ok=True)
+    config_path = cluster.get_config_path("node-0")
+    line = f'state_directory = "{state_directory}"' if state_directory else ""
+    config_path.write_text(re.sub("state_directory.*", line, config_path.read_text()))
+    cluster.run_dev("start", "node-0")
+    if state_directory != "missing":
+        wait_until(marker_path.exists, "the marker exists")
     # The stores of other nodes would show the controller that etcd was emptied.
     for name in cluster.get_processes():
         if name.startswith("node-"):

@@ -80,6 +80,22 @@ struct OfflineShard {
   std::string reason;  // The text names the shard's path.
 };
 
+// A store with a lower generation was rolled back.
+struct StoreGeneration {
+  StoreId store_id{};
+  std::uint64_t generation = 0;
+
+  bool operator==(const StoreGeneration&) const = default;
+};
+
+struct RecordedGenerations {
+  std::vector<StoreGeneration> stores;
+  wire::Digest
+      signature{};  // Under the cluster secret, because they can refuse other nodes' stores.
+
+  bool operator==(const RecordedGenerations&) const = default;
+};
+
 struct Heartbeat {
   std::string node_name;
   std::string failure_domain;  // Empty means the node's name.
@@ -97,10 +113,13 @@ struct Heartbeat {
   std::optional<std::uint64_t> protocol_version = wire::kProtocolVersion;
   // Any subset of the node's replicas. The node's record does not store it.
   std::optional<std::vector<MemberAllocation>> allocations{};
-  // Whether a controller has ever accepted a store of the node. Absent means false.
+  // Whether a controller may have accepted a store of the node. Absent means false.
   std::optional<bool> has_had_store{};
   // The last effect_revision in a reply, also to an earlier process.
   std::optional<Revision> effect_revision{};
+  // The last recorded_generations in a reply, also to an earlier process. Absent if the previous
+  // heartbeat has got them.
+  std::optional<RecordedGenerations> recorded_generations{};
 };
 
 struct StoreDirective {
@@ -132,6 +151,9 @@ struct HeartbeatReply {
   // The revision of the last change that a restore needs from the audit logs. The node repeats it,
   // so that a restore notices logs that end before it.
   std::optional<Revision> effect_revision{};
+  // Those of the stores of this node and two others. The node keeps them for a restore, whose
+  // backup and logs have older ones. Absent during a restore, and if etcd may have been emptied.
+  std::optional<RecordedGenerations> recorded_generations{};
 };
 
 }  // namespace keel::api

@@ -93,9 +93,10 @@ KEEL_JSON_FIELDS(LeaseUpdate, volume_id, lease_epoch, is_fenced, grants, needs_c
 KEEL_JSON_FIELDS(MemberAllocation, store_id, member_id, allocated_bytes);
 KEEL_JSON_FIELDS(InventoryCursor, first_member_id, base_revision);
 KEEL_JSON_FIELDS(StoreInventory, store_id, entries, cursor, next_member_id);
+KEEL_JSON_FIELDS(RecordedGenerations, stores, signature);
 KEEL_JSON_FIELDS(Heartbeat, node_name, failure_domain, instance_id, heartbeat_number, stores,
                  offline_shards, protocol_version, inventories, allocations, has_had_store,
-                 effect_revision);
+                 effect_revision, recorded_generations);
 KEEL_JSON_FIELDS(qos::Usage, request_us, byte_us, shifted_us);
 KEEL_JSON_FIELDS(qos::Restriction, is_confined, is_demoted);
 KEEL_JSON_FIELDS(qos::LeaseUsage, volume_id, lease_epoch, usage);
@@ -107,7 +108,8 @@ KEEL_JSON_FIELDS(RecoveryBudget, reservation_iops, limit_iops);
 KEEL_JSON_FIELDS(StoreDirective, store_id, is_refused, refusal_reason, members, recovery_budget,
                  witness_space_bytes, needs_inventory, may_start_serving, next_generation, node_key,
                  queried_volume_ids, inventory_cursor);
-KEEL_JSON_FIELDS(HeartbeatReply, stores, may_format_quarantined, may_format_blank, effect_revision);
+KEEL_JSON_FIELDS(HeartbeatReply, stores, may_format_quarantined, may_format_blank, effect_revision,
+                 recorded_generations);
 
 KEEL_JSON_FIELDS(StoreInfo, heartbeat, replica_count, witness_count, booked_iops, booked_bytes,
                  shard_index, member_count, is_draining, is_hung);
@@ -197,6 +199,7 @@ KEEL_JSON_INSTANTIATE(ClusterActivity);
 KEEL_JSON_INSTANTIATE(AttachRequest);
 KEEL_JSON_INSTANTIATE(wire::Lease);
 KEEL_JSON_INSTANTIATE(LeaseDigest);
+KEEL_JSON_INSTANTIATE(RecordedGenerations);
 KEEL_JSON_INSTANTIATE(wire::LeaseReport);
 KEEL_JSON_INSTANTIATE(std::vector<HolderReport>);
 KEEL_JSON_INSTANTIATE(std::vector<LeaseUpdate>);

@@ -45,6 +45,11 @@ class RestoreTest : public PlannerTest {
     effect_log_ = {tracker.make_checkpoint().value()};
   }
 
+  void keep_recorded_generations() {
+    for (std::size_t node_index = 0; node_index < nodes.size(); ++node_index)
+      nodes[node_index].recorded_generations = send_heartbeat(node_index).recorded_generations;
+  }
+
   void remove_effect_log() { effect_log_.clear(); }
 
   void restore_backup() {
@@ -391,9 +396,16 @@ TEST_F(RestoreTest, StoreGetsNoListBeforeItsInventoryAndKeepsItsOrphans) {
 }
 
 TEST_F(RestoreTest, StoreThatIsNewerThanTheBackupIsInventoriedAfterTheRestore) {
-  restore_backup();
-  finish_restore();
   api::Heartbeat other = test::make_heartbeat(5);
+  nodes[4].stores.push_back(other.stores[0]);
+  send_heartbeat(4);
+  nodes[4].stores.pop_back();
+  // The nodes keep the store's identifier also through a restore that it misses.
+  for (int restore_count = 0; restore_count < 2; ++restore_count) {
+    keep_recorded_generations();
+    restore_backup();
+    finish_restore();
+  }
   other.stores[0].reconciled_revision = Revision{500};
   nodes[4].stores.push_back(other.stores[0]);
   const api::StoreDirective directive = send_heartbeat(4).stores.at(1);
@@ -412,6 +424,15 @@ TEST_F(RestoreTest, StoreThatIsNewerThanTheBackupIsInventoriedAfterTheRestore) {
   EXPECT_ERROR(send_heartbeat(5), kConflict, "did not issue");
   nodes[5].node_name = nodes[3].node_name;
   EXPECT_ERROR(send_heartbeat(5), kConflict, "did not issue");
+}
+
+TEST_F(RestoreTest, StoreOfAnotherClusterIsRefusedAfterTheRestore) {
+  keep_recorded_generations();
+  restore_backup();
+  finish_restore();
+  nodes[4].stores.push_back(test::make_heartbeat(5).stores[0]);
+  nodes[4].stores[1].reconciled_revision = Revision{500};
+  EXPECT_ERROR(send_heartbeat(4), kConflict, "did not issue");
 }
 
 TEST_F(RestoreTest, QuarantinedStoreWithOrphansIsNotFormatted) {
@@ -817,17 +838,100 @@ TEST_F(RestoreTest, NodeKeepsTheLastEffectRevisionOfItsOwnCluster) {
   EXPECT_EQ(select_revision(kBaseRevision, Revision{3}), std::nullopt);
 }
 
-// No surviving record has a generation from after the end of the log.
+// The image is of the whole machine, so only other nodes have a later generation.
 TEST_F(RestoreTest, DiskImageFromAfterTheLastLoggedGenerationIsRefused) {
   copy_effect_log();
   const api::Heartbeat image = nodes[0];
   advance_time(10s);
+  keep_recorded_generations();
   ASSERT_GT(nodes[0].stores[0].generation, image.stores[0].generation + 1);
-  nodes[0] = image;
+  const api::Heartbeat original = std::exchange(nodes[0], image);
   ++nodes[0].instance_id;
   restore_backup();
-  const bool is_refused = send_heartbeat(0).stores.at(0).is_refused;
-  test::expect_known_issue([&] { EXPECT_TRUE(is_refused); });
+  for (const std::size_t node_index : {1, 2, 3, 4})
+    EXPECT_FALSE(send_heartbeat(node_index).stores.at(0).is_refused);
+  EXPECT_TRUE(send_heartbeat(0).stores.at(0).is_refused);
+
+  nodes[0].stores[0].generation = original.stores[0].generation;
+  EXPECT_FALSE(send_heartbeat(0).stores.at(0).is_refused);
+}
+
+// The backup lacks node 5. Either image has overtaken its original before another node reports.
+TEST_F(RestoreTest, DiskImageThatReportsBeforeTheOtherNodesIsRefusedBeforeItServes) {
+  add_nodes(1);
+  const std::vector<api::Heartbeat> images = nodes;
+  advance_time(3s);
+  keep_recorded_generations();
+  for (const std::size_t node_index : {0, 5}) {
+    nodes[node_index] = images[node_index];
+    ++nodes[node_index].instance_id;
+  }
+  restore_backup();
+  for (int round = 0; round < 10; ++round) {
+    for (const std::size_t node_index : {0, 5}) {
+      const api::StoreDirective directive = send_heartbeat(node_index).stores.at(0);
+      ASSERT_FALSE(directive.is_refused || directive.may_start_serving);
+      nodes[node_index].stores[0].generation = directive.next_generation;
+    }
+  }
+  for (const std::size_t node_index : {1, 2, 3, 4})
+    EXPECT_FALSE(send_heartbeat(node_index).recorded_generations);
+  execute_plan(plan_restore_confirmation);
+  execute_plan(plan_restore_step);
+  for (std::size_t node_index = 0; node_index < nodes.size(); ++node_index)
+    EXPECT_EQ(send_heartbeat(node_index).stores.at(0).is_refused, node_index % 5 == 0);
+}
+
+TEST_F(RestoreTest, RecordedGenerationsRefuseNoStoreThatHasOnlyRestarted) {
+  for (int restore_count = 0; restore_count < 2; ++restore_count) {
+    advance_time(3s);
+    keep_recorded_generations();
+    restore_backup();
+    for (const std::size_t node_index : {0, 4, 2, 0, 1, 3}) {
+      restart_node(node_index);
+      EXPECT_FALSE(send_heartbeat(node_index).stores.at(0).is_refused);
+    }
+    finish_restore();
+    ASSERT_FALSE(state.is_restoring());
+    for (std::size_t node_index = 0; node_index < nodes.size(); ++node_index)
+      EXPECT_FALSE(send_heartbeat(node_index).stores.at(0).is_refused);
+  }
+}
+
+TEST_F(RestoreTest, RecordedGenerationsThatANodeHasAlteredAreIgnored) {
+  keep_recorded_generations();
+  for (api::StoreGeneration& store : nodes[4].recorded_generations.value().stores)
+    store.generation += 1000;
+  restore_backup();
+  for (const std::size_t node_index : {4, 0, 1})
+    EXPECT_FALSE(send_heartbeat(node_index).stores.at(0).is_refused);
+}
+
+// The first report of the verified volume overtakes the holder's repetition of its stripes.
+TEST_F(RestoreTest, ReportWithoutStripesDoesNotReplaceTheOneThatTheRestoreSkipped) {
+  const wire::Lease lease = reach_epoch();
+  restore_backup();
+  add_members_of(lease);
+  send_claim(lease);
+  finish_restore();
+  api::HolderReport report{make_clean_report(lease, 1), state.get_revision()};
+  const auto stripes = std::exchange(report.report.stripes, {});
+  execute_plan([&](const Context& context) { return plan_reports(context, {&report, 1}); });
+  ASSERT_FALSE(get_stripe().is_clean);
+  report.report.stripes = stripes;
+  execute_plan([&](const Context& context) { return plan_reports(context, {&report, 1}); });
+  EXPECT_TRUE(get_stripe().is_clean);
+}
+
+// No node has learned of the change, so all that survives equals a cluster that never made it.
+TEST_F(RestoreTest, LogThatLacksAChangeOfTheLastHeartbeatIntervalIsReported) {
+  copy_effect_log();
+  for (api::Heartbeat& node : nodes) node.effect_revision = state.get_revision();
+  set_node_state(0, api::NodeState::kDraining);
+  restore_backup();
+  advance_time(1s);
+  ASSERT_EQ(state.get_node("node-0").record.state, api::NodeState::kActive);
+  test::expect_known_issue([&] { EXPECT_THROW(check_log_end(state), Error); });
 }
 
 TEST_F(RestoreTest, DrainContinuesAndMaintenanceEnds) {

@@ -25,9 +25,9 @@ struct EffectLine {
 namespace keel::api {
 
 KEEL_JSON_FIELDS(controller::VolumeEffect, state, is_deleted);
-KEEL_JSON_FIELDS(controller::StoreGeneration, store_id, generation);
 KEEL_JSON_FIELDS(controller::Effects, previous_revision, revision, volumes, revoked_tokens,
-                 cluster_key_id, generations, base_revision, backup_revision, drains);
+                 cluster_key_id, generations, base_revision, backup_revision, drains,
+                 preceding_revision);
 KEEL_JSON_FIELDS(controller::EncodedRecord, key, value);
 KEEL_JSON_FIELDS(controller::EffectLine, time, effects, records, database_id);
 

@@ -43,10 +43,10 @@ KEEL_JSON_FIELDS(controller::SnapshotStripe, sequence, allocated_block_count, bo
 KEEL_JSON_FIELDS(controller::SnapshotRecord, volume_id, snapshot_id, name, create_request_id,
                  creation_time_ms, size_bytes, stripes);
 KEEL_JSON_FIELDS(controller::StoreRecord, heartbeat, grant_revision, is_inventoried, shard_index,
-                 first_generation, is_returning, is_draining, is_superseded);
+                 first_generation, is_returning, is_draining, is_superseded, restored_generation);
 KEEL_JSON_FIELDS(controller::NodeRecord, name, failure_domain, state, instance_id, heartbeat_number,
                  start_revision, stores, former_stores, offline_shards, expected_store_count,
-                 effect_revision, unreported_draining_store_ids);
+                 effect_revision, unreported_draining_store_ids, unreported_stores);
 KEEL_JSON_FIELDS(controller::SpaceRelease, store_id, bytes, revision);
 KEEL_JSON_FIELDS(controller::DeletionsRecord, create_request_ids, releases);
 KEEL_JSON_FIELDS(controller::TenantRecord, quota, request_ids);

@@ -294,6 +294,8 @@ Transaction plan_reports(const Context& context, std::span<const api::HolderRepo
         report.report_number < current->lease.report_number)
       continue;
     const bool is_new = report.report_number != current->lease.report_number;
+    // The whole report was skipped during a restore, and follows again under the same number.
+    if (is_new && report.stripes.empty()) continue;
     const std::optional<Revision> update_revision = current->lease.unconfirmed_update_revision;
     const bool confirms_update = update_revision && grants_revision >= *update_revision;
     if (!is_new && !confirms_update && !needs_confirmation(state, *current)) continue;

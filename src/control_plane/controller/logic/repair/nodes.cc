@@ -7,6 +7,7 @@
 #include "control_plane/controller/logic/placement/capacity.h"
 #include "control_plane/controller/logic/repair/maintenance.h"
 #include "control_plane/controller/logic/repair/recovery.h"
+#include "control_plane/controller/logic/restore/recorded_generations.h"
 #include "control_plane/controller/logic/restore/restore.h"
 #include "control_plane/controller/logic/restore/volume_verification.h"
 #include "control_plane/controller/logic/state/needed_orphans.h"
@@ -117,17 +118,23 @@ void check_store_ownership(const ClusterState& state, const Heartbeat& heartbeat
     }
     // A store that is newer than the backup is accepted, because all its members are kept.
     // After the restore, only a known node may bring one, such as on a disk that was not mounted.
-    if (state.precedes_restore(store.reconciled_revision) &&
-        (state.is_restoring() ||
-         (node != nullptr && has_recorded_endpoint(node->record, heartbeat)))) {
-      continue;
-    }
+    // The revisions of other clusters precede the restore too, so a claim or a node must name it.
+    const auto is_from_lost_database = [&] {
+      return node != nullptr && has_recorded_endpoint(node->record, heartbeat) &&
+             (state.find_store(store.store_id) != nullptr ||
+              is_unreported_store(state, store.store_id));
+    };
+    const bool precedes_restore = state.precedes_restore(store.reconciled_revision);
+    if (precedes_restore && (state.is_restoring() || is_from_lost_database())) continue;
     if (store.reconciled_revision >
         (entry == nullptr ? Revision{} : get_node_revision(state, entry->node_name))) {
-      refuse_node(heartbeat.node_name,
-                  fmt::format("{} with reconciled_revision={}, which this cluster's database did "
-                              "not issue; check the controller and etcd URLs, or empty the device",
-                              subject, to_integer(store.reconciled_revision)));
+      refuse_node(
+          heartbeat.node_name,
+          fmt::format(
+              "{} with reconciled_revision={}, which this cluster's database did "
+              "not issue; check the controller and etcd URLs, {}or empty the device",
+              subject, to_integer(store.reconciled_revision),
+              precedes_restore ? "restore again if the store is newer than the backup, " : ""));
     }
   }
 }
@@ -226,7 +233,10 @@ StoreRecord build_store_record(const ClusterState& state, const Heartbeat& heart
   const StoreEntry* entry = state.find_store(store.store_id);
   record.is_draining = entry != nullptr ? entry->record.is_draining
                                         : replaces_drained_store(state, heartbeat, store);
+  if (state.is_restoring()) record.restored_generation = store.generation;
   if (entry == nullptr) return record;
+  if (state.is_restoring() && entry->record.restored_generation)
+    record.restored_generation = entry->record.restored_generation;
   const api::StoreInventory* page = find_inventory_page(state, heartbeat, store.store_id);
   record.is_inventoried =
       entry->record.is_inventoried || (page != nullptr && !page->next_member_id);
@@ -441,6 +451,8 @@ Transaction plan_heartbeat(const Context& context, const Heartbeat& heartbeat) {
   validate_heartbeat(heartbeat);
   check_store_ownership(state, heartbeat);
   if (is_recorded(state, heartbeat)) return {};
+  if (Transaction writes = plan_recorded_generations(context, heartbeat); !writes.empty())
+    return writes;
   for (const StoreHeartbeat& store : heartbeat.stores)
     if (is_rolled_back(state, store)) return {};
   if (Transaction writes = plan_inventories(state, heartbeat); !writes.empty()) return writes;
@@ -450,7 +462,8 @@ Transaction plan_heartbeat(const Context& context, const Heartbeat& heartbeat) {
                     .instance_id = heartbeat.instance_id,
                     .heartbeat_number = heartbeat.heartbeat_number,
                     .stores = build_store_records(state, heartbeat),
-                    .effect_revision = heartbeat.effect_revision.value_or(Revision{})};
+                    .effect_revision = heartbeat.effect_revision.value_or(Revision{}),
+                    .unreported_stores = list_unreported_stores(context, heartbeat)};
 
   Transaction transaction;
   if (const NodeEntry* node = state.find_node(record.name)) {
@@ -472,7 +485,8 @@ Transaction plan_heartbeat(const Context& context, const Heartbeat& heartbeat) {
 api::HeartbeatReply build_heartbeat_reply(const Context& context, const Heartbeat& heartbeat) {
   api::HeartbeatReply reply{
       .may_format_quarantined = may_format_quarantined(context, heartbeat),
-      .may_format_blank = has_offline_shard(context.state, heartbeat, OfflineCause::kBlank)};
+      .may_format_blank = has_offline_shard(context.state, heartbeat, OfflineCause::kBlank),
+      .recorded_generations = select_recorded_generations(context, heartbeat.node_name)};
   const wire::NodeKey node_key = wire::derive_node_key(context.cluster_secret, heartbeat.node_name);
   for (const StoreHeartbeat& store : heartbeat.stores) {
     reply.stores.push_back(build_directive(context, store, is_recorded(context.state, heartbeat)));

@@ -7,7 +7,18 @@
 namespace keel::controller {
 namespace {
 
+// A database that was restored from an older backup than this one, and without the effects since,
+// has an older state, although its revisions are higher.
+bool restates_older_backup(const Effects& effects, Revision backup_revision) {
+  return effects.preceding_revision && effects.base_revision > backup_revision &&
+         effects.backup_revision < backup_revision;
+}
+
 EffectReplayResult check_continuity(std::vector<Effects>& log, Revision backup_revision) {
+  // A checkpoint that is not replayed replaces no missing line.
+  for (Effects& effects : log)
+    if (restates_older_backup(effects, backup_revision))
+      effects.previous_revision = effects.preceding_revision.value();
   std::ranges::sort(log, {}, &Effects::previous_revision);
   EffectReplayResult result{backup_revision};
   for (const Effects& effects : log) {
@@ -20,12 +31,6 @@ EffectReplayResult check_continuity(std::vector<Effects>& log, Revision backup_r
     result.complete_revision = std::max(result.complete_revision, effects.revision);
   }
   return result;
-}
-
-// A database that was restored from an older backup than this one has an older state, although its
-// revisions are higher.
-bool restates_older_backup(const Effects& effects, Revision backup_revision) {
-  return effects.base_revision > backup_revision && effects.backup_revision < backup_revision;
 }
 
 Revision get_revision(const VolumeEffect& effect) { return effect.state.revision; }

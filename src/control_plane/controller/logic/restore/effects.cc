@@ -1,6 +1,7 @@
 #include "control_plane/controller/logic/restore/effects.h"
 
 #include "control_plane/controller/logic/restore/logged_volumes.h"
+#include "control_plane/controller/logic/restore/recorded_generations.h"
 
 namespace keel::controller {
 namespace {
@@ -48,7 +49,8 @@ std::optional<Effects> EffectTracker::apply_writes(Revision revision, const Tran
   revision_ = revision;
   Effects effects{reported_revision_, revision, apply_volume_writes(writes)};
   for (const Write& write : writes) apply_other_record(write.record, effects);
-  if (was_restoring || reported_revision_ == Revision{}) return make_checkpoint();
+  if (was_restoring) return make_checkpoint(Revision{});
+  if (reported_revision_ == Revision{}) return make_checkpoint();
   if (!effects.has_change() && !is_periodic) return std::nullopt;
   if (is_periodic) effects.generations = list_generations();
   effects.database_id = database_id_;
@@ -57,6 +59,10 @@ std::optional<Effects> EffectTracker::apply_writes(Revision revision, const Tran
 }
 
 std::optional<Effects> EffectTracker::make_checkpoint() {
+  return make_checkpoint(reported_revision_ == Revision{} ? revision_ : reported_revision_);
+}
+
+std::optional<Effects> EffectTracker::make_checkpoint(Revision preceding_revision) {
   if (is_restoring()) return std::nullopt;
   reported_revision_ = revision_;
   Effects checkpoint{.revision = revision_,
@@ -65,7 +71,11 @@ std::optional<Effects> EffectTracker::make_checkpoint() {
                      .generations = list_generations(),
                      .backup_revision = restore_.backup_revision,
                      .database_id = database_id_};
-  if (restore_.base_revision != Revision{}) checkpoint.base_revision = restore_.base_revision;
+  if (restore_.base_revision != Revision{}) {
+    checkpoint.base_revision = restore_.base_revision;
+    if (restore_.complete_revision <= restore_.backup_revision)
+      checkpoint.preceding_revision = preceding_revision;
+  }
   for (const auto& [key, effect] : volumes_) checkpoint.volumes.push_back(effect);
   for (const auto& [name, effect] : drains_) checkpoint.drains.push_back(effect);
   return checkpoint;
@@ -117,11 +127,7 @@ void EffectTracker::apply_other_record(const Record& record, Effects& effects) {
     DrainEffect& last_drain =
         drains_.try_emplace(node->name, DrainEffect{node->name}).first->second;
     if (std::exchange(last_drain, drain) != drain) effects.drains.push_back(drain);
-    std::vector<StoreGeneration>& generations = generations_[node->name];
-    generations.clear();
-    for (const auto* stores : {&node->stores, &node->former_stores})
-      for (const StoreRecord& store : *stores)
-        generations.push_back({store.heartbeat.store_id, store.heartbeat.generation});
+    generations_[node->name] = list_store_generations(*node);
   }
 }
 

@@ -20,11 +20,7 @@ struct VolumeEffect {
   std::shared_ptr<const VolumeRecord> record;
 };
 
-// A store with a lower generation was rolled back.
-struct StoreGeneration {
-  StoreId store_id{};
-  std::uint64_t generation = 0;
-};
+using api::StoreGeneration;
 
 // The effects after previous_revision and up to `revision`.
 struct Effects {
@@ -40,6 +36,9 @@ struct Effects {
   std::optional<Revision> backup_revision;
   std::vector<DrainEffect> drains{};
   std::string database_id{};  // See IdentityRecord.
+  // In the checkpoint of a database whose restore lacked effects: no effect lies between this
+  // revision and `revision`. It is zero at the end of that restore.
+  std::optional<Revision> preceding_revision{};
 
   bool is_checkpoint() const { return previous_revision == Revision{}; }
   bool has_change() const {
@@ -65,6 +64,7 @@ class EffectTracker {
 
  private:
   bool is_restoring() const { return restore_.phase != api::RestorePhase::kFinished; }
+  std::optional<Effects> make_checkpoint(Revision preceding_revision);
   std::vector<VolumeEffect> apply_volume_writes(const Transaction& writes);
   void apply_other_record(const Record& record, Effects& effects);
   std::vector<StoreGeneration> list_generations() const;

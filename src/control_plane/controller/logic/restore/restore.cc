@@ -28,8 +28,12 @@ void prepare_volume(VolumeRecord& volume, Revision backup_revision) {
 void prepare_node(NodeRecord& node) {
   // A maintenance that has ended since would keep a dead node's members from being rebuilt.
   if (node.state == NodeState::kMaintenance) node.state = NodeState::kActive;
-  for (auto* stores : {&node.stores, &node.former_stores})
-    for (StoreRecord& store : *stores) store.is_inventoried = false;
+  for (auto* stores : {&node.stores, &node.former_stores}) {
+    for (StoreRecord& store : *stores) {
+      store.is_inventoried = false;
+      store.restored_generation.reset();
+    }
+  }
 }
 
 std::vector<std::string> list_unreported_nodes(const ClusterState& state) {

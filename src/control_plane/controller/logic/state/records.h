@@ -330,6 +330,9 @@ struct StoreRecord {
   bool is_draining = false;
   // Of a former store: its shard has since had another store, or has left the configuration.
   bool is_superseded = false;
+  // During a restore, the generation in the store's first heartbeat. The restored database issues
+  // new ones, with which a rolled-back store would overtake those of the lost database.
+  std::optional<std::uint64_t> restored_generation{};
 
   // Returns the highest generation that has been issued to any process.
   std::uint64_t get_next_generation() const {
@@ -354,6 +357,8 @@ struct NodeRecord {
   Revision effect_revision{};  // That of its last heartbeat.
   // Stores that are draining according to the effect log, and have not reported since the restore.
   std::vector<StoreId> unreported_draining_store_ids{};
+  // Stores of any node that a lost database had, according to this node, and that this one lacks.
+  std::vector<api::StoreGeneration> unreported_stores{};
 };
 
 struct LeaderRecord {

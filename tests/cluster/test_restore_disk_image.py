@@ -1,0 +1,54 @@
+"""A restore during which a node starts from an image that is newer than the backup and the logs."""
+
+import json
+import shutil
+
+import pytest
+
+from harness import wait_until
+from restore_operator import Operator
+
+
+def get_generation(cluster, node_name):
+    node = cluster.query_json("node", "show", node_name)
+    return node["stores"][0]["heartbeat"]["generation"]
+
+
+def read_kept_generation(cluster, node_name, store_id):
+    """Returns the store's generation in the node's state_directory, or 0."""
+    path = cluster.directory / node_name / f"node-{node_name}.generations"
+    stores = json.loads(path.read_text())["stores"] if path.exists() else []
+    return {store["store_id"]: store["generation"] for store in stores}.get(store_id, 0)
+
+
+@pytest.mark.parametrize("restarts_all_nodes", [False, True], ids=["running", "restarted"])
+def test_image_of_a_whole_node_is_refused(start_cluster, tmp_path, restarts_all_nodes):
+    cluster = start_cluster(nodes=3)
+    operator = Operator(cluster, tmp_path / "backup")
+    operator.create_disk("data")
+    operator.run_controller("backup")
+    store = cluster.query_json("node", "show", "node-0")["stores"][0]["heartbeat"]
+    cluster.run_dev("kill", "node-0")
+    image_path = shutil.copyfile(cluster.get_store_path("node-0"), tmp_path / "image")
+    image_generation_max = get_generation(cluster, "node-0") + 2
+    cluster.run_dev("start", "node-0")
+    wait_until(lambda: read_kept_generation(cluster, "node-2", store["store_id"])
+               > image_generation_max, "another node has a later generation")
+
+    operator.lose_database()
+    node_names = ["node-0", "node-1", "node-2"] if restarts_all_nodes else ["node-0"]
+    for name in node_names:
+        cluster.run_dev("kill", name)
+    shutil.copyfile(image_path, cluster.get_store_path("node-0"))
+    (cluster.directory / "node-0/node-node-0.generations").unlink(missing_ok=True)
+    operator.run_controller("restore", "--audit-log", "/dev/null")
+    for name in "controller-0", *node_names:
+        cluster.run_dev("start", name)
+
+    shard, = wait_until(lambda: [shard for shard
+                                 in cluster.query_json("node", "show", "node-0")["offline_shards"]
+                                 if shard["cause"] == "quarantined"], "the image is quarantined")
+    assert "rolled back" in shard["reason"]
+    operator.wait_for_restore_status(unreported_node_count=0)
+    cluster.run_keel("cluster", "finish-restore", "--without-offline-shards")
+    operator.disks["data"].verify_volume()
