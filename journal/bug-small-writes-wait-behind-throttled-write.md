@@ -19,3 +19,18 @@ enqueueing the requests again would have counted them twice in the usage reports
 
 **Test.** `SlowGrowthTest.SmallWritesKeepTheirBudgetBesideAThrottledLargeWriteOfTheirVolume`, which measured 75 ms before the fix. It also
 checks that a large write alone remains throttled.
+
+## The wait in the holder
+
+Three quiet runs of the script still had a p99 of 0.23, 2.3 and 6.7 ms. The inheritance needs the small write at the shard, and it
+could wait in the holder: behind pieces that had no credit or no room in the startup window, or for the pipeline's window. The
+limit of 128 KiB does not hold for a large write that is 20 ms old, or that follows no small request. On simulated time, a
+small write waited for up to 50 ms with one stripe, and 12 ms with two.
+
+**Fix.** Behind a large conforming write, one small conforming write passes the queued large ones that it does not overlap, and may
+exceed the credit. The pipeline's window has 32 more blocks for it. The longest wait is below 0.5 ms with 1 to 8 stripes.
+
+**What remains.** A small write that overlaps a waiting piece must follow it.
+
+**Tests.** `SlowGrowthTest.SmallWritesKeepTheirBudgetBesideAThrottledLargeWriteThatFillsTheWindows` and
+`SmallWriteDoesNotPassAThrottledLargeWriteThatItOverlaps`.

@@ -270,7 +270,9 @@ Status RequestPipeline::check_backlog(const Request& request) const {
 }
 
 bool RequestPipeline::has_filled_windows(unsigned window_count) const {
-  return active_block_count_ >= window_count * active_block_count_max_ ||
+  // A small request must not wait for the large ones that its volume has in flight.
+  const std::uint32_t extra_block_count = is_budgeted(queued_.front()) ? 2 * kChunkBlockCount : 0;
+  return active_block_count_ >= window_count * active_block_count_max_ + extra_block_count ||
          submission_gate_.get_drain_time(issued_request_count_,
                                          std::uint64_t{active_block_count_} * kBlockBytes) >=
              window_count * qos::kInFlightTimeMax ||

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "data_plane/qos/arrival_curve.h"
+
 namespace keel::replication {
 namespace {
 
@@ -13,6 +15,15 @@ constexpr Duration kTrimReclaimTimeout = 1500ms;
 // A write waits this long for a full witness while no replica is catching up, which covers the
 // restart of a node.
 constexpr Duration kFullWitnessTimeout = 30s;
+
+bool is_conforming_write(const StripeOperation& operation) {
+  return operation.is_conforming() && operation.write.extent.kind == ExtentKind::kData;
+}
+
+bool is_large_conforming_write(const StripeOperation& operation) {
+  return is_conforming_write(operation) &&
+         operation.write.extent.block_count > qos::ArrivalCurve::kSmallBlockCountMax;
+}
 
 }  // namespace
 
@@ -58,11 +69,11 @@ bool WritePath::is_delayed_only_by(std::uint32_t slot) const {
 
 bool WritePath::start_next() {
   if (queued_.empty() || !has_sequences_left()) return false;
+  if (!has_window(queued_.front()) && !promote_small_write()) return false;
   StripeOperation& operation = queued_.front();
   Extent& extent = operation.write.extent;
   // A marker changes nothing that a previous holder can read.
   if (!is_exclusive_ && extent.kind != ExtentKind::kSnapshot) return false;
-  if (!has_window(operation)) return false;
   if (!bypass_.admits_write(operation.is_conforming())) return false;
   const auto slots = group_.get_pair().get_slots();
   for (const std::uint32_t slot : slots) {
@@ -95,11 +106,34 @@ bool WritePath::start_next() {
   return true;
 }
 
-bool WritePath::has_window(const StripeOperation& operation) const {
+// The members may be throttling the large writes, and stop when a small one arrives behind them. So
+// one small write may exceed the credit. See
+// journal/bug-small-writes-wait-behind-throttled-write.md.
+bool WritePath::promote_small_write() {
+  if (unsettled_.empty() || !is_large_conforming_write(unsettled_.back())) return false;
+  const auto next = std::find_if_not(queued_.begin(), queued_.end(), is_large_conforming_write);
+  return next != queued_.end() && is_conforming_write(*next) &&
+         has_window(*next, /*exceeds_credit=*/true) && move_to_front(next);
+}
+
+bool WritePath::move_to_front(OperationList::iterator position) {
+  const Extent& extent = position->write.extent;
+  const auto overlaps_extent = [&](const StripeOperation& earlier) {
+    return earlier.write.extent.first_block < extent.get_end_block() &&
+           extent.first_block < earlier.write.extent.get_end_block();
+  };
+  if (std::any_of(queued_.begin(), position, overlaps_extent)) return false;
+  queued_.splice(queued_.begin(), queued_, position);
+  return true;
+}
+
+bool WritePath::has_window(const StripeOperation& operation, bool exceeds_credit) const {
   const Extent& extent = operation.write.extent;
   const auto has_credit = [&](std::uint32_t slot) {
-    return group_.get_link(slot).channel.admits_request(
-        operation.priority, extent.get_data_block_count(), operation.is_reserved);
+    const transport::Channel& channel = group_.get_link(slot).channel;
+    if (exceeds_credit) return channel.can_send();
+    return channel.admits_request(operation.priority, extent.get_data_block_count(),
+                                  operation.is_reserved);
   };
   // A member that is catching up paces the writes too, or it might never finish.
   const MemberLink* const forward_target = recovery_.get_forward_target();
@@ -146,13 +180,7 @@ bool WritePath::promote_trim() {
       return group_.get_link(slot).has_space_for(operation.write.extent);
     });
   });
-  const auto overlaps_trim = [&](const StripeOperation& earlier) {
-    return earlier.write.extent.first_block < trim->write.extent.get_end_block() &&
-           trim->write.extent.first_block < earlier.write.extent.get_end_block();
-  };
-  if (trim == queued_.end() || std::any_of(queued_.begin(), trim, overlaps_trim)) return false;
-  queued_.splice(queued_.begin(), queued_, trim);
-  return true;
+  return trim != queued_.end() && move_to_front(trim);
 }
 
 // A member needs no space to stage a write of its tail, so it lacks one that it refuses, unless it

@@ -62,12 +62,17 @@ class WritePath {
 
   // Returns the lowest sequence that two members are known to lack, or kNoRefusal.
   Sequence find_unacknowledged_sequence() const;
-  bool has_window(const StripeOperation& operation) const;
+  // With `exceeds_credit`, the windows of the pair's channels do not apply.
+  bool has_window(const StripeOperation& operation, bool exceeds_credit = false) const;
+  // Moves a small conforming write ahead of large ones that wait for a window, if it may be sent.
+  bool promote_small_write();
   // Fails the first queued write or leaves it waiting. Returns whether the queue has changed.
   bool handle_full_member(MemberLink& link);
   // Moves the first queued trim or marker that has space ahead of the waiting writes, unless it
   // overlaps one.
   bool promote_trim();
+  // Makes a queued write the first, unless it overlaps one that it would pass.
+  bool move_to_front(OperationList::iterator position);
 
   StripeGroup& group_;
   Recovery& recovery_;

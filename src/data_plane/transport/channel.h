@@ -70,7 +70,8 @@ class Channel : public ListNode<Channel> {
   // See ShardConnection. Both functions require is_open().
   QueueState get_queue_state() const;
   void measure_queue(unsigned repeat_count = 0);
-  bool has_credit() const { return is_open_ && used_credit_ < credit_window_ && !is_draining(); }
+  bool can_send() const { return is_open_ && !is_draining(); }
+  bool has_credit() const { return used_credit_ < credit_window_ && can_send(); }
   // Whether the StartupWindow also admits a read or a write. It admits any that has a p99 budget.
   bool admits_request(qos::Priority priority, std::uint32_t block_count, bool is_reserved) const;
 

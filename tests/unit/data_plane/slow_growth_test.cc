@@ -119,5 +119,44 @@ TEST_F(SlowGrowthTest, SmallWritesKeepTheirBudgetBesideAThrottledLargeWriteOfThe
   EXPECT_EQ(client.get_volume().get_statistics().failover_count, 0);
 }
 
+// The small writes arrive at the shards only if they pass the pieces that wait in the holder.
+TEST_F(SlowGrowthTest, SmallWritesKeepTheirBudgetBesideAThrottledLargeWriteThatFillsTheWindows) {
+  TestClient client(cluster_, make_lease(VolumeId{1}, 2000));
+  write_until([&] { return written_bytes_ == 32 * kMebibyte; });
+  set_growth_step(0);
+  write_until([&] { return get_store().get_write_delay() > 1ms; });
+  cluster_.loop.run_for(100ms);
+
+  ASSERT_TRUE(client.submit(Operation::kWrite, kMebibyte, 2 * kMebibyte, 2).is_ok());
+  const TestRequest& large_write = client.requests.back();
+  cluster_.loop.run_for(2ms);
+  ASSERT_FALSE(large_write.code);
+  for (int index = 0; index < 10; ++index) {
+    const TimePoint start_time = cluster_.loop.get_time();
+    const TestRequest& write = client.run(Operation::kWrite, 0, kBlockBytes, 3);
+    EXPECT_LE((write.completion_time - start_time) / 1us, kBudget / 1us) << index;
+    cluster_.loop.run_for(2ms);
+  }
+  client.wait_for_requests();
+  EXPECT_TRUE(is_filled(client.run(Operation::kRead, kMebibyte, 2 * kMebibyte).bytes, 2));
+}
+
+TEST_F(SlowGrowthTest, SmallWriteDoesNotPassAThrottledLargeWriteThatItOverlaps) {
+  TestClient client(cluster_, make_lease(VolumeId{1}, 2000));
+  write_until([&] { return written_bytes_ == 32 * kMebibyte; });
+  set_growth_step(0);
+  write_until([&] { return get_store().get_write_delay() > 1ms; });
+  cluster_.loop.run_for(100ms);
+
+  // The last pieces leave the pipeline, and wait for credit.
+  ASSERT_TRUE(client.submit(Operation::kWrite, 0, kMebibyte, 2).is_ok());
+  ASSERT_TRUE(client.submit(Operation::kWrite, kMebibyte, kMebibyte / 2, 2).is_ok());
+  cluster_.loop.run_for(2ms);
+  constexpr std::uint64_t kOffsetBytes = 3 * kMebibyte / 2 - kBlockBytes;
+  ASSERT_TRUE(client.submit(Operation::kWrite, kOffsetBytes, kBlockBytes, 3).is_ok());
+  client.wait_for_requests();
+  EXPECT_TRUE(is_filled(client.run(Operation::kRead, kOffsetBytes, kBlockBytes).bytes, 3));
+}
+
 }  // namespace
 }  // namespace keel::data_plane_test
