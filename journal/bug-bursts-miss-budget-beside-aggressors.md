@@ -50,11 +50,29 @@ p99 was 560 to 725 µs with a first version of the ceiling, against 510.
 - The window first followed the recent network time. That includes the queue of the bursts, so the window grew with each
   burst, and was gone after three. The runs above had that version. It now follows the lowest network time.
 
+## On simulated time
+
+Both open cases have an expected failure in `BurstTest`, and no order of service removes either.
+
+**Partial writes to one block** are a chain of a read and a write each. With 1, 2, 4 and 8 of them, the last takes 0.56, 1.0, 2.1
+and 4.2 ms on an idle cluster, so there is no queue to reorder, pace or charge. The remedy is for a partial write to take its
+block from the write ahead of it, as reads do. That changes the path of the data for speed, and was left out of this round of fixes.
+
+**Forty volumes that burst together** give one core 2,560 requests. The time is proportional to their number: 2.6, 4.9, 12 and
+24 ms for 4, 8, 20 and 40 volumes, where each poll costs a whole step.
+
+| Attempt | Result |
+|---|---|
+| Pacing: a window of 2, 4 or 64 requests for each burst | 24.1 ms with each |
+| Admission that books bursts | Not built. A core would take 8 such volumes in this model, and about 20 on real CPUs, where the main job has 150 |
+| `busy` for what would miss the budget | Not built. It would refuse most of a load that is within the reservations |
+
 ## Tests
 
 Simulated time had shown nothing, because an iteration was free. `BurstTest` charges a step for each poll. Without the
 fix, a neighbor of joint bursts has 11.6 ms instead of 3.0, and deep queues raise a premium p99 by 19% instead of 2%.
-`CoreSchedulerTest` checks the ceiling's bounds. What remains open needs real CPUs, and only the benchmark shows it.
+`CoreSchedulerTest` checks the ceiling's bounds. The expected failures are `PremiumBurstOfPartialWritesToOneBlockKeepsItsBudget` and
+`FortyVolumesThatBurstTogetherKeepTheirBudget`.
 
 The main job had given each bursting database a client core of its own. They share two cores again, and have 897 to
 987 µs, against 684 to 717 with that easier load. `joint-bursts` compares the standard tier with its p99 alone again.

@@ -13,5 +13,10 @@ of a piece is charged to the volume's next slice.
 
 **Cost.** A piece that was blocked starts one poll later. A search is still linear in the pieces of its chunk, but its own volume pays for it.
 
+**The script's neighbor still has a p99 of 1.4 ms** on a quiet machine, against a budget of 1 ms. The engine's steps are not the cause. In a
+simulated copy of the load, 99.9% of its polls took at most 71 µs of real CPU time, against 84 µs with the requests spread over the volume, and the
+neighbor's p99 was 275 µs, against 298. The script's threads sleep between requests, and its client is in Python. On a loaded machine, that
+alone gave 1.5 to 1.9 ms without any aggressor. It was not measured alone on a quiet one.
+
 **Tests.** `ClientCoreTest.RequestsForOneBlockAreComparedAFewTimesWithEachOther` and `SpanningRequestsAreComparedAFewTimesWithEachWrite` allow 40,000 comparisons.
 The former algorithm needed 530,151 and 1,004,950.

@@ -24,8 +24,17 @@ reserved writes to a stripe exceed the limit either misses its reservation, or n
 and scheduled in their volume's class, as on a clean stripe, so no neighbor pays for them. Likewise a limit that equals the reservation leaves no rate
 that meets both in every second; the reservation wins, and a second can have 4% more.
 
-Delaying only the forwarded writes *above* a reservation was rejected on paper. With a limit that equals recovery's reservation, it
-stops a volume without a reservation for the whole resync.
+**Failed attempt.** A forwarded write *above* its volume's reservation paused that volume until the limit had room. The test's busiest
+second fell to 996 blocks, since its volume has no reservation. But the price is the volume's speed during each resync, and reserved
+writes still exceed the limit. With 64 writes outstanding, 2 s after the node's return:
+
+| Volume's reservation | Recovery's reservation and limit | Writes a second, and their p99 | With the pauses | Blocks a second at the stale replica, with the pauses |
+|---|---|---|---|---|
+| 250 | 500; 2,500 | 52,000; 2 ms | 807; 190 ms | 2,448 |
+| 5,000 | 500; 2,500 | 53,000; 2 ms | 5,209; 33 ms | **4,109** |
+| 250 | 500; 500 | 43,000; 2 ms | 362; 509 ms | **754** |
+
+It was undone.
 
 **Tests.** `RecoveryLimitTest.SyncStaysWithinTheLimit` and `SyncYieldsToForwardedWrites`. `ForwardedWritesCountAgainstTheLimit`, the last row, is an
 expected failure.
