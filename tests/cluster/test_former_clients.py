@@ -192,6 +192,27 @@ def test_attach_is_refused_for_a_client_that_connected_just_before_a_crash(
     check_attach_is_refused(cluster, client, "--force", *flags)
 
 
+def test_failed_record_of_a_connected_client_is_repeated(cluster, start_client):
+    cluster.create_volume("data", "1MiB")
+    obstacle_path = cluster.directory / "agent/state/clients"
+    obstacle_path.touch()
+    client = start_client()
+    obstacle_path.unlink()
+    wait_until(lambda: is_recorded(cluster, client), "the agent has recorded the client")
+
+
+def test_failed_record_of_a_disconnected_client_is_repeated(cluster, start_client):
+    cluster.create_volume("data", "1MiB")
+    client = start_client()
+    list_path = cluster.directory / "agent/state/disconnected-clients"
+    list_path.mkdir()
+    cluster.detach_volume("data")
+    list_path.rmdir()
+    wait_until(list_path.exists, "the agent has saved the list")
+    cluster.reconfigure_process("agent")
+    check_attach_is_refused(cluster, client)
+
+
 def test_clients_are_recorded_while_a_standby_waits_for_a_controller(
         cluster, start_process, run_on_second_host):
     for name in "data", "migrating":

@@ -307,6 +307,7 @@ void AttachmentManager::stop() {
   standby_thread_.request_stop();
   control_client_.cancel_calls();
   save_connected_clients(/*is_final=*/true);
+  disconnected_clients_.repeat_failed_save();
   for (const auto& attachment : get_attachments()) {
     const VolumeLock lock(*this, attachment->get_volume_id());
     attachment->close();
@@ -640,7 +641,10 @@ void AttachmentManager::save_records(const std::stop_token& stop_token) {
                                      kClientScanPeriodMax);
     }
     const bool repeats_failures = BootClock::now() >= retry_time;
-    if (repeats_failures) retry_time = BootClock::now() + kRecordRetryDelay;
+    if (repeats_failures) {
+      retry_time = BootClock::now() + kRecordRetryDelay;
+      disconnected_clients_.repeat_failed_save();
+    }
     for (const auto& attachment : get_attachments()) {
       if (!attachment->has_changed() && !(repeats_failures && attachment->has_unsaved_record()))
         continue;

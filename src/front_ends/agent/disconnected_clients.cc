@@ -23,11 +23,13 @@ std::vector<DisconnectedClient> load_client_list(const std::filesystem::path& pa
   return {};
 }
 
-void save_client_list(const std::filesystem::path& path,
-                      const std::vector<DisconnectedClient>& clients) try {
+bool try_save_client_list(const std::filesystem::path& path,
+                          const std::vector<DisconnectedClient>& clients) try {
   config::write_private_file(path, nlohmann::json(clients).dump());
+  return true;
 } catch (const Error& error) {
   logging::log_warning("cannot save the list of disconnected clients", {{"error", error.what()}});
+  return false;
 }
 
 }  // namespace
@@ -65,9 +67,14 @@ void DisconnectedClients::remove_clients(VolumeId lineage_id, Protocol protocol)
   if (std::erase_if(clients_, has_socket) > 0) save_clients();
 }
 
+void DisconnectedClients::repeat_failed_save() {
+  const std::lock_guard lock(mutex_);
+  if (has_failed_) save_clients();
+}
+
 void DisconnectedClients::save_clients() {
   std::erase_if(clients_, [](const auto& client) { return !client.process.is_running(); });
-  save_client_list(path_, clients_);
+  has_failed_ = !try_save_client_list(path_, clients_);
 }
 
 }  // namespace keel::agent

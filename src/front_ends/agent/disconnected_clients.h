@@ -24,6 +24,8 @@ class DisconnectedClients {
   // `volume_id` may also be the lineage's.
   std::vector<ClientProcess> list_clients(VolumeId volume_id, Protocol protocol) const;
   void remove_clients(VolumeId lineage_id, Protocol protocol);
+  // Does nothing unless the last save has failed.
+  void repeat_failed_save();
 
  private:
   void save_clients();
@@ -31,6 +33,7 @@ class DisconnectedClients {
   const std::filesystem::path path_;
   mutable std::mutex mutex_;
   std::vector<DisconnectedClient> clients_;
+  bool has_failed_ = false;
 };
 
 }  // namespace keel::agent

@@ -86,8 +86,8 @@ void Session::receive_message() {
 }
 
 bool Session::needs_save() const {
-  return !is_closed_ && store_.is_empty() && saved_messages_.empty() && !message_ &&
-         !socket_.has_partial_message() && device_.is_recoverable();
+  return !is_closed_ && store_.is_empty() && !message_ && !socket_.has_partial_message() &&
+         device_.is_recoverable();
 }
 
 void Session::schedule_save() {
@@ -95,7 +95,10 @@ void Session::schedule_save() {
 }
 
 void Session::save_session() try {
-  store_.save_session(socket_.get_descriptor(), setup_log_.list_messages());
+  std::vector<const Message*> messages = setup_log_.list_messages();
+  // An agent whose start fails stops before it has handled them all.
+  for (const Message& message : saved_messages_) messages.push_back(&message);
+  store_.save_session(socket_.get_descriptor(), messages);
 } catch (const Error& error) {
   logging::log_warning("a vhost-user front end will have to reconnect after a restart",
                        {{"volume_id", context_.serial_number}, {"error", error.what()}});

@@ -72,6 +72,16 @@ TEST_F(SessionStoreTest, RequestsOfAReconnectedSourceWaitThroughRestartsUntilIts
   EXPECT_EQ(wait_for(write), StatusCode::kOk);
 }
 
+TEST_F(SessionStoreTest, SessionOutlastsStopsAtEachPointOfItsRestoration) {
+  for (int iteration_count = 0; iteration_count < 40; ++iteration_count) {
+    crash_export();
+    ASSERT_TRUE(is_saved()) << iteration_count;
+    start_export();
+    for (int index = 0; index < iteration_count; ++index) reactor.run_once(0s);
+  }
+  EXPECT_EQ(wait_for(submit(Operation::kWrite, 0, 512, /*queue_index=*/1)), StatusCode::kOk);
+}
+
 TEST_F(SessionStoreTest, StoppedQueueStaysStopped) {
   wait_for(submit(Operation::kRead, 0, 512));
   call(make_message(MessageType::kGetQueueBase, vhost_vring_state{}));
