@@ -74,6 +74,10 @@ its growth. If a window of under four slices spends over 2.2 ms in the network, 
 | 6 | 17.6 ms | 4.0 ms | 97% |
 | 12 | 29 ms | **7.9 ms** | 98% |
 
+In one run each of `bench/slow-link --rate 1gbit`, the first on a quiet machine and the second on a loaded one, the victims' p99 beside
+the imports fell from 21 to 3.3 ms, at 59 and 61 MiB/s in all. Beside deep queues at 70% reads it fell from 12 to **6.1 ms**, and the
+total from 81 to 68 MiB/s. Without aggressors, the second run had 3.0 ms.
+
 | Attempt that failed | Result |
 |---|---|
 | Only smaller slices | 9 ms for three imports. A wrong guess blamed the base round trips, which were right |

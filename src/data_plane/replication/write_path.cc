@@ -113,11 +113,12 @@ bool WritePath::promote_small_write() {
   if (unsettled_.empty() || !is_large_conforming_write(unsettled_.back())) return false;
   const auto next = std::find_if_not(queued_.begin(), queued_.end(), is_large_conforming_write);
   return next != queued_.end() && is_conforming_write(*next) &&
-         has_window(*next, /*exceeds_credit=*/true) && move_to_front(next);
+         has_window(*next, /*exceeds_credit=*/true) && move_to_front(*next);
 }
 
-bool WritePath::move_to_front(OperationList::iterator position) {
-  const Extent& extent = position->write.extent;
+bool WritePath::move_to_front(StripeOperation& operation) {
+  const Extent& extent = operation.write.extent;
+  const auto position = queued_.iterator_to(operation);
   const auto overlaps_extent = [&](const StripeOperation& earlier) {
     return earlier.write.extent.first_block < extent.get_end_block() &&
            extent.first_block < earlier.write.extent.get_end_block();
@@ -180,7 +181,7 @@ bool WritePath::promote_trim() {
       return group_.get_link(slot).has_space_for(operation.write.extent);
     });
   });
-  return trim != queued_.end() && move_to_front(trim);
+  return trim != queued_.end() && move_to_front(*trim);
 }
 
 // A member needs no space to stage a write of its tail, so it lacks one that it refuses, unless it

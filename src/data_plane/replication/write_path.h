@@ -72,7 +72,7 @@ class WritePath {
   // overlaps one.
   bool promote_trim();
   // Makes a queued write the first, unless it overlaps one that it would pass.
-  bool move_to_front(OperationList::iterator position);
+  bool move_to_front(StripeOperation& operation);
 
   StripeGroup& group_;
   Recovery& recovery_;
