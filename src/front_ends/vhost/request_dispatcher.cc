@@ -144,6 +144,12 @@ Status RequestDispatcher::submit_request(QueuedRequest& request) {
 
 void RequestDispatcher::submit_part(QueuedRequest& request) {
   split_write_ = &request;
+  // The lease can move between two parts. A taken request cannot return to a queue that is to stop.
+  if (may_be_migrated(request.queue)) {
+    if (is_paused_) return complete_request(request, StatusCode::kDetached);
+    return nbd::schedule_retry(context_.timers, part_timer_,
+                               {StatusCode::kBusy, kMigratedRetryDelay});
+  }
   const Status status = context_.volume.submit(request);
   if (status.code == StatusCode::kBusy)
     return nbd::schedule_retry(context_.timers, part_timer_, status);

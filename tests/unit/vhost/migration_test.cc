@@ -44,6 +44,40 @@ TEST_F(ReconnectedSourceTest, PauseAndResumptionShowThatTheGuestRuns) {
   for (const GuestRequest& request : requests) EXPECT_EQ(wait_for(request), StatusCode::kOk);
 }
 
+class SplitWriteHandoverTest : public ExportFixture {
+ protected:
+  // The lease moves after the first part of a write that the session has found in its ring.
+  SplitWriteHandoverTest() {
+    neighbor_.charge(nbd::MemoryBudget::kPrivateBytes + server.get_options().shared_memory_bytes);
+    volume.resize(2 << 20);
+    volume.is_paused = true;
+    crash_export();
+    submit(Operation::kWrite, 0, 2 << 20);
+    start_export();
+    connect(*guest);
+    run_until_idle();
+    volume.is_handed_over = true;
+    volume.is_paused = false;
+    run_until_idle();
+    EXPECT_EQ(volume.submission_count, 1);
+  }
+
+ private:
+  nbd::MemoryBudget::Share neighbor_{server.get_ciphertext_budget(), [] {}};
+};
+
+TEST_F(SplitWriteHandoverTest, LaterPartWaitsUntilTheGuestRuns) {
+  submit(Operation::kRead, 0, 512, /*queue_index=*/1);
+  EXPECT_EQ(wait_for(requests.front()), StatusCode::kOk);
+  EXPECT_TRUE(is_stored(requests.front()));
+}
+
+TEST_F(SplitWriteHandoverTest, WaitingPartLetsItsQueueStop) {
+  stop_queues();
+  EXPECT_EQ(volume.submission_count, 1);
+  EXPECT_NE(wait_for(requests.front()), StatusCode::kOk);
+}
+
 TEST_F(ReconnectedSourceTest, FirstRequestOfANewGuestDoesNotWait) {
   volume.is_handed_over = true;
   guest = std::make_unique<FrontEnd>(2, kQueueSize);
