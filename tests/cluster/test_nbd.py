@@ -133,3 +133,17 @@ def test_requests_above_the_cap_wait_instead_of_failing(create_export):
 
     assert time.monotonic() - start_time >= request_count / limit_iops / 1.05
     assert all(handle.aio_command_completed(cookie) for cookie in cookies)
+
+
+def test_client_cannot_send_a_descriptor(shared_cluster):
+    """The agent's core would close it, which can block."""
+    pass_rights_option = 83
+    shared_cluster.create_volume("descriptors", "1MiB")
+    with socket.socket(socket.AF_UNIX) as connection:
+        try:
+            connection.getsockopt(socket.SOL_SOCKET, pass_rights_option)
+        except OSError:
+            pytest.xfail("Linux has SO_PASSRIGHTS since 6.16")
+        connection.connect(shared_cluster.attach_volume("descriptors").rpartition("=")[2])
+        with pytest.raises(PermissionError):
+            socket.send_fds(connection, [b"\0"], [connection.fileno()])

@@ -32,6 +32,14 @@ void replace_descriptor(const std::string& name, const reactor::FileDescriptor& 
                          fmt::format("FDSTORE=1\nFDPOLL=0\nFDNAME={}", name).c_str(), &number, 1);
 }
 
+// A receive closes the descriptors that a client has attached, and a close can block the core.
+// Accepted sockets inherit the option, which Linux has since 6.16.
+void refuse_descriptors(const reactor::FileDescriptor& listener) {
+  constexpr int kPassRightsOption = 83;  // SO_PASSRIGHTS.
+  const int is_enabled = 0;
+  setsockopt(listener.get(), SOL_SOCKET, kPassRightsOption, &is_enabled, sizeof(is_enabled));
+}
+
 bool is_listening_on(const reactor::FileDescriptor& descriptor, const std::filesystem::path& path) {
   std::error_code ignored;
   return descriptor.is_valid() && is_socket(path, ignored) &&
@@ -61,6 +69,7 @@ ExportDescriptors DescriptorStore::open_export(VolumeId volume_id, Protocol prot
 
   ExportDescriptors descriptors{path, reactor::open_unix_listener(path)};
   if (protocol == Protocol::kNbd) {
+    refuse_descriptors(descriptors.listener);
     replace_descriptor(name, descriptors.listener);
   } else {
     descriptors.saved_session = vhost::SessionStore::take_session(inherited);

@@ -36,6 +36,7 @@ void RecordingListener::set_observer(io::SocketObserver& observer) {
 
 std::unique_ptr<io::Socket> RecordingListener::accept() {
   if (!has_released_connection()) {
+    if (connections_.size() == kPendingCountMax) return nullptr;
     if (std::unique_ptr<io::Socket> socket = listener_->accept())
       add_connection(reactor::Reactor::release_socket(std::move(socket)));
     return nullptr;
@@ -48,7 +49,6 @@ std::unique_ptr<io::Socket> RecordingListener::accept() {
 }
 
 void RecordingListener::add_connection(reactor::FileDescriptor connection) {
-  if (connections_.size() == kPendingCountMax) return;
   ucred peer{};
   socklen_t peer_bytes = sizeof(peer);
   if (getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &peer, &peer_bytes) != 0) return;

@@ -32,7 +32,7 @@ class RecordingListener final : public io::Listener {
  public:
   // After this time a connection is returned anyway, so that a hung file system blocks no client.
   static constexpr Duration kRecordTimeout = 2s;
-  // Further connections are closed, as an export does beyond its own limit.
+  // Further connections wait in the socket's backlog.
   static constexpr std::size_t kPendingCountMax = 128;
 
   // `reactor` must outlive `recorder`, and all references must outlive the listener.

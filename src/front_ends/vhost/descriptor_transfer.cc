@@ -37,14 +37,13 @@ ssize_t send_with_descriptors(int socket, Bytes source, std::span<const int> des
 }
 
 ssize_t receive_with_descriptors(int socket, MutableBytes destination,
-                                 std::vector<reactor::FileDescriptor>& descriptors,
-                                 std::size_t descriptor_count_max) {
+                                 std::vector<reactor::FileDescriptor>& descriptors) {
   iovec part{destination.data(), destination.size()};
   DescriptorList list;
   msghdr transfer{.msg_iov = &part,
                   .msg_iovlen = 1,
                   .msg_control = &list,
-                  .msg_controllen = CMSG_LEN(descriptor_count_max * sizeof(int))};
+                  .msg_controllen = CMSG_LEN(kTransferDescriptorCountMax * sizeof(int))};
   const ssize_t byte_count = recvmsg(socket, &transfer, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
   if (byte_count >= 0 && transfer.msg_controllen > 0 && list.get_header().cmsg_type == SCM_RIGHTS) {
     const std::size_t count = (list.get_header().cmsg_len - CMSG_LEN(0)) / sizeof(int);

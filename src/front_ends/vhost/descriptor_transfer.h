@@ -16,9 +16,8 @@ namespace keel::vhost {
 inline constexpr std::size_t kTransferDescriptorCountMax = 253;  // Linux's SCM_MAX_FD.
 
 ssize_t send_with_descriptors(int socket, Bytes source, std::span<const int> descriptors);
-// Appends to `descriptors`, and closes those that exceed `descriptor_count_max` for this call.
+// Appends to `descriptors`.
 ssize_t receive_with_descriptors(int socket, MutableBytes destination,
-                                 std::vector<reactor::FileDescriptor>& descriptors,
-                                 std::size_t descriptor_count_max = kTransferDescriptorCountMax);
+                                 std::vector<reactor::FileDescriptor>& descriptors);
 
 }  // namespace keel::vhost

@@ -13,8 +13,9 @@ class Device {
  public:
   explicit Device(DeviceContext& context) : context_(context) {}
 
-  // Handles `message` and returns its reply, if any. A message that invalidates what requests use
-  // must first get true from try_quiesce. Throws Error, after which only close() may follow.
+  // Handles `message`, which has passed check_descriptors, and returns its reply, if any. A message
+  // that invalidates what requests use must first get true from try_quiesce. Throws Error, after
+  // which only close() may follow.
   std::optional<Message> handle_message(Message message);
   // Returns whether `message` can be handled now. If not, the device takes no new
   // request until it is, and asks for a slice when it has completed the others.

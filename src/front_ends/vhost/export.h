@@ -6,6 +6,7 @@
 
 #include "common/io/network.h"
 #include "front_ends/nbd/volume_export.h"
+#include "front_ends/vhost/descriptor_closer.h"
 #include "front_ends/vhost/session.h"
 
 namespace keel::vhost {
@@ -20,6 +21,7 @@ class Export final : public nbd::VolumeExport, private io::SocketObserver {
   Export(nbd::Server& server, QueuePoller& poller, Unmapper& unmapper, std::string serial_number,
          nbd::Volume& volume, std::unique_ptr<io::Listener> listener, SessionStore session_store,
          std::optional<SavedSession> saved_session);
+  ~Export() override;
 
   void set_qos(const qos::Settings& settings, Duration p99_budget) override;
   void close() override;
@@ -32,10 +34,13 @@ class Export final : public nbd::VolumeExport, private io::SocketObserver {
   void on_readable() override;
   void accept_connection();
   void start_session(SavedSession saved_session);
+  void remove_finished_session();
 
   DeviceContext context_;
   std::unique_ptr<io::Listener> listener_;
   bool is_listener_ready_ = false;
+  DescriptorCloser closer_;
+  Timer accept_timer_{[this] { on_readable(); }};  // Scheduled while closer_ is full.
   SessionStore session_store_;
   std::optional<Session> session_;
   reactor::FileDescriptor next_connection_;  // Waits for a closed session_ to finish.

@@ -26,6 +26,11 @@ reactor::FileDescriptor Message::take_descriptor() {
   return std::move(descriptors.front());
 }
 
+void Message::move_descriptors(std::vector<reactor::FileDescriptor>& destination) {
+  std::ranges::move(descriptors, std::back_inserter(destination));
+  descriptors.clear();
+}
+
 Message Message::with_descriptor(const reactor::FileDescriptor& descriptor) && {
   if (!descriptors.emplace_back(fcntl(descriptor.get(), F_DUPFD_CLOEXEC, 0)).is_valid())
     reactor::throw_system_error("duplicate", "a file descriptor");
@@ -75,19 +80,25 @@ std::optional<Message> MessageSocket::peek_message() const {
   return Message{.type = header.type, .payload = {payload.begin(), payload.end()}};
 }
 
+reactor::FileDescriptor MessageSocket::release_descriptors(
+    std::vector<reactor::FileDescriptor>& descriptors) {
+  input_.move_descriptors(descriptors);
+  return std::move(descriptor_);
+}
+
 // It reads no byte of the next message, because that would also deliver its descriptors.
 bool MessageSocket::fill_input(std::size_t size_bytes) {
   std::vector<std::byte>& bytes = input_.payload;
   while (bytes.size() < size_bytes) {
     std::array<std::byte, kPayloadBytesMax> buffer;
-    std::vector<reactor::FileDescriptor> descriptors;
     const ssize_t byte_count = receive_with_descriptors(
-        descriptor_.get(), std::span{buffer}.first(size_bytes - bytes.size()), descriptors,
-        kRegionCountMax);
+        descriptor_.get(), std::span{buffer}.first(size_bytes - bytes.size()), input_.descriptors);
     if (byte_count < 0 && errno == EAGAIN) return false;
     if (byte_count <= 0) throw_disconnected();
     bytes.insert(bytes.end(), buffer.begin(), buffer.begin() + byte_count);
-    if (!descriptors.empty()) input_.descriptors = std::move(descriptors);
+    check_input(input_.descriptors.size() <= kRegionCountMax,
+                "a message has {} file descriptors; expected at most {}", input_.descriptors.size(),
+                kRegionCountMax);
   }
   return true;
 }

@@ -32,6 +32,7 @@ struct Message {
 
   // Returns the only descriptor.
   reactor::FileDescriptor take_descriptor();
+  void move_descriptors(std::vector<reactor::FileDescriptor>& destination);
   // Appends a duplicate of `descriptor`.
   Message with_descriptor(const reactor::FileDescriptor& descriptor) &&;
 
@@ -64,6 +65,8 @@ class MessageSocket {
   // there.
   std::optional<Message> peek_message() const;
   bool has_partial_message() const { return !input_.payload.empty(); }
+  // Appends the descriptors of an incomplete or malformed message, and returns the socket.
+  reactor::FileDescriptor release_descriptors(std::vector<reactor::FileDescriptor>& descriptors);
 
  private:
   bool fill_input(std::size_t size_bytes);

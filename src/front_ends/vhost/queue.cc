@@ -8,7 +8,6 @@ namespace keel::vhost {
 
 // An edge-triggered watch reports each kick, so the event is never read.
 void Queue::set_kick_event(reactor::FileDescriptor event) {
-  check_event(event);
   kick_watch_.reset();
   kick_event_ = std::move(event);
   kick_watch_ = poller_.watch_edges(kick_event_.get(), *this);
@@ -17,7 +16,6 @@ void Queue::set_kick_event(reactor::FileDescriptor event) {
 }
 
 void Queue::set_call_event(reactor::FileDescriptor event) {
-  if (event.is_valid()) check_event(event);
   if (event.is_valid() && fcntl(event.get(), F_SETFL, O_NONBLOCK) != 0)
     reactor::throw_system_error("set up", "a queue's call event");
   call_event_ = std::move(event);

@@ -29,7 +29,7 @@ class Queue : public ListNode<>,
   Queue(QueuePoller& poller, std::function<void(Queue&)> on_ready)
       : poller_(poller), on_ready_(std::move(on_ready)) {}
 
-  // Both throw Error.
+  // Both take an eventfd, and throw Error.
   void set_kick_event(reactor::FileDescriptor event);
   void set_call_event(reactor::FileDescriptor event);
 

@@ -1,6 +1,7 @@
 #include "front_ends/vhost/session.h"
 
 #include "common/logging/log.h"
+#include "front_ends/vhost/descriptor_check.h"
 
 namespace keel::vhost {
 
@@ -43,6 +44,13 @@ void Session::close() {
   device_.close();
 }
 
+reactor::FileDescriptor Session::release_descriptors(
+    std::vector<reactor::FileDescriptor>& descriptors) {
+  if (message_) message_->move_descriptors(descriptors);
+  setup_log_.move_descriptors(descriptors);
+  return socket_.release_descriptors(descriptors);
+}
+
 void Session::on_readable() {
   is_readable_ = may_have_hung_up_ = true;
   context_.request_slice();
@@ -63,6 +71,7 @@ bool Session::serve_message() {
   }
   const MessageType type = message_->type;
   if (!device_.try_quiesce(*message_)) return false;
+  check_descriptors(*message_);
   setup_log_.record_message(*message_);
   const auto reply = device_.handle_message(*std::exchange(message_, std::nullopt));
   if (reply && type == MessageType::kGetQueueBase) setup_log_.record_queue_stop(*reply);

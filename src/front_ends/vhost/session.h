@@ -30,6 +30,9 @@ class Session : private io::SocketObserver {
   // See nbd::Task.
   std::size_t run_slice(std::size_t slice_bytes);
   void close();
+  // Appends a descriptor of each file that the front end has sent, and returns the connection. It
+  // requires is_finished(), and only the destructor may follow.
+  reactor::FileDescriptor release_descriptors(std::vector<reactor::FileDescriptor>& descriptors);
 
   bool is_alive() const { return !is_closed_ && !socket_.has_hung_up(); }
   bool is_finished() const { return is_closed_ && !device_.has_requests_in_flight(); }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "front_ends/vhost/descriptor_check.h"
+
 namespace keel::vhost {
 namespace {
 
@@ -29,6 +31,10 @@ std::uint8_t get_queue_index(const Message& message) {
 void SetupLog::record_message(const Message& message) {
   const std::size_t setup_index = get_setup_index(message.type);
   if (setup_index == kSetupOrder.size()) return;
+  if (const auto former = messages_.find({setup_index, 0});
+      message.type == kSetBackEndChannel && former != messages_.end()) {
+    std::ranges::for_each(former->second.descriptors, end_channel_input);
+  }
   Message copy{.type = message.type, .payload = message.payload};
   for (const reactor::FileDescriptor& descriptor : message.descriptors)
     copy = std::move(copy).with_descriptor(descriptor);
@@ -48,6 +54,10 @@ std::vector<const Message*> SetupLog::list_messages() const {
   messages.reserve(messages_.size());
   for (const auto& [key, message] : messages_) messages.push_back(&message);
   return messages;
+}
+
+void SetupLog::move_descriptors(std::vector<reactor::FileDescriptor>& destination) {
+  for (auto& [key, message] : messages_) message.move_descriptors(destination);
 }
 
 }  // namespace keel::vhost

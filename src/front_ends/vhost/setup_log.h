@@ -19,6 +19,7 @@ class SetupLog {
   void record_reconnection_end();
 
   std::vector<const Message*> list_messages() const;
+  void move_descriptors(std::vector<reactor::FileDescriptor>& destination);
 
  private:
   // By the type's index in the order of a setup, and then by queue index.

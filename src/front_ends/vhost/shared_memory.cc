@@ -28,6 +28,13 @@ reactor::FileDescriptor create_memory_file(const char* name, std::size_t size_by
   return file;
 }
 
+void check_memory_file(const reactor::FileDescriptor& file) {
+  const int seals = fcntl(file.get(), F_GET_SEALS);
+  check_input(seals >= 0 && (seals & F_SEAL_SHRINK) != 0,
+              "the shared memory is not sealed against shrinking; give the guest a "
+              "memory-backend-memfd with share=on");
+}
+
 Unmapper::Unmapper()
     : thread_(reactor::start_thread("unmapper", std::nullopt,
                                     [this] { reactor_.run_until_stopped(); })) {}
@@ -43,10 +50,7 @@ void Unmapper::start_removal(MutableBytes mapping) {
 }
 
 Mapping::Mapping(const reactor::FileDescriptor& file, FileRange range, Unmapper* unmapper) {
-  const int seals = fcntl(file.get(), F_GET_SEALS);
-  check_input(seals >= 0 && (seals & F_SEAL_SHRINK) != 0,
-              "the shared memory is not sealed against shrinking; give the guest a "
-              "memory-backend-memfd with share=on");
+  check_memory_file(file);
   struct stat status {};
   struct statfs file_system {};
   if (fstat(file.get(), &status) != 0 || fstatfs(file.get(), &file_system) != 0)

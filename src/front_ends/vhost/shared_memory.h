@@ -12,6 +12,8 @@ namespace keel::vhost {
 
 // Returns a file of zeros in memory, whose size is sealed. Throws Error.
 reactor::FileDescriptor create_memory_file(const char* name, std::size_t size_bytes);
+// Throws Error unless `file` is in memory, and sealed against shrinking.
+void check_memory_file(const reactor::FileDescriptor& file);
 
 // A thread that removes mappings. Dropping the page tables of a guest's memory, and the memory
 // itself if the guest has exited, takes too long for a polling core.
@@ -21,8 +23,9 @@ class Unmapper {
   // Completes the removals that were started.
   ~Unmapper() { reactor_.stop(); }
 
-  // Thread-safe.
+  // Both are thread-safe.
   void start_removal(MutableBytes mapping);
+  void post_task(reactor::Reactor::Task task) { reactor_.post(std::move(task)); }
 
  private:
   reactor::Reactor reactor_;
