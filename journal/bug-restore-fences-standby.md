@@ -26,12 +26,25 @@ The [effect log now has both attachments](bug-restore-detaches-volume-of-silent-
 the migration with a holder that makes no claim. The standby could have claimed with its last grants instead, but those
 may have settings and members that are long out of date.
 
+Without logs, the standby now claims only its role. Its last grants name the attachment to which it has handed the lease, and
+the verification keeps it if that is the one on the members; any other has fenced it. A standby that has never had the lease
+must be newer than that attachment. Its grants must be newer than the backup and the logs, which could have its release.
+
+Accepting such a report after the restore was rejected. `keel host release` cannot end a standby that no record names, so
+a released host could come back and write. For that reason, a restore without logs still fences a standby that reaches no
+controller until `finish-restore`, or whose attach the claiming holder had not heard of. The expected failure is
+`MigrationTest.RestoreWithoutLogsKeepsASourceInStandbyThatNoRecordNames`.
+
+A first version put the role in every report. It failed the tests whose backup lacks the host's assignment, which only signed
+grants can prove. A destination that has never had the lease has none, so it needs that assignment.
+
 ## Tests
 
 `AttachmentTest.RestoreKeepsASourceThatADelayedStandbyRequestPutInStandby`,
 `MigrationTest.RestoreKeepsBothHostsIfNeitherClaimsAndTheLeaseHasMovedSinceTheBackup` and
 `RestoreDoesNotReviveADestinationThatTheSourceHasFenced`. The last case is
-`RestoreKeepsASourceInStandbyThatNeitherTheBackupNorAClaimNames`.
+`RestoreKeepsASourceInStandbyThatNeitherTheBackupNorAClaimNames`, and those without logs are
+`MigrationTest.RestoreWithoutLogs*`.
 
 ## Bugs of the fix
 

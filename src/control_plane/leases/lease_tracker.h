@@ -18,7 +18,7 @@ class LeaseTracker {
 
   api::HolderReport build_report(const client::AttachedVolume& volume) {
     api::HolderReport report{volume.get_report(), api::get_grants_revision(lease_.stripes)};
-    if (std::exchange(needs_claim_, false) && volume.get_state() != client::VolumeState::kStandby) {
+    if (std::exchange(needs_claim_, false)) {
       report.claim = lease_;
       // A holder may start to detach before it has taken over.
       report.claim->is_takeover =

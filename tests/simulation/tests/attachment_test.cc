@@ -418,6 +418,27 @@ TEST_F(MigrationTest, RestoreDoesNotReviveAMigrationWhoseHostsHaveDetached) {
   EXPECT_FALSE(get_standby_info(get_lease()));
 }
 
+// The hosts could be down instead, so only an operator can tell that they have detached.
+TEST_F(MigrationTest, RestoreWithoutLogsKeepsAnEndedMigrationUntilItsHostsAreReleased) {
+  const ControlPlane::Backup backup = control_plane_.take_backup();
+  const std::array holder_names{first_.get_holder_name(), destination_.get_holder_name()};
+  for (LeaseSession* session : {&destination_, &first_}) session->start_detach(1s);
+  cluster_.run_for(5s);
+  ASSERT_EQ(get_lease().get_attachment_holder(), "");
+  start_restore(backup);
+  finish_restore();
+  cluster_.run_for(10s);
+  EXPECT_EQ(get_lease().get_attachment_holder(), holder_names[0]);
+  EXPECT_NE(get_lease().holder_kind, controller::HolderKind::kClient);
+  for (const std::string& holder_name : holder_names) {
+    control_plane_.execute(
+        [&](const auto& logic) { return controller::plan_release(logic.state, holder_name); });
+  }
+  cluster_.run_for(10s);
+  EXPECT_EQ(get_lease().get_attachment_holder(), "");
+  EXPECT_FALSE(get_standby_info(get_lease()));
+}
+
 TEST_F(MigrationTest, RestoreKeepsBothHostsIfNeitherClaimsAndTheLeaseHasMovedSinceTheBackup) {
   const ControlPlane::Backup backup = control_plane_.take_backup();
   probe_destination();
@@ -455,6 +476,7 @@ TEST_F(MigrationTest, RestoreKeepsASourceInStandbyThatNeitherTheBackupNorAClaimN
   EXPECT_EQ(wait_for_outcome(start_request(first_, Operation::kWrite, kX)).code, StatusCode::kOk);
 }
 
+// The restore finishes before the source has reported.
 TEST_F(MigrationTest, RestoreWithoutLogsKeepsASourceInStandbyThatNoRecordNames) {
   probe_destination();
   h2_.set_paused(true);
@@ -462,6 +484,72 @@ TEST_F(MigrationTest, RestoreWithoutLogsKeepsASourceInStandbyThatNoRecordNames) 
   h2_.set_paused(false);
   const StatusCode code = wait_for_outcome(start_request(first_, Operation::kWrite, kX)).code;
   test::expect_known_issue([&] { EXPECT_EQ(code, StatusCode::kOk); });
+}
+
+// The backup lacks both attachments and their assignments.
+TEST_F(MigrationTest, RestoreWithoutLogsKeepsASourceInStandbyThatReportsDuringIt) {
+  probe_destination();
+  h2_.set_paused(true);
+  start_restore(backup_);
+  cluster_.run_for(5s);
+  finish_restore();
+  h2_.set_paused(false);
+  control_plane_.get_assignments().repeat_assignments();
+  EXPECT_EQ(wait_for_outcome(start_request(first_, Operation::kWrite, kX)).code, StatusCode::kOk);
+  EXPECT_FALSE(get_lease().standby.value().is_source);
+}
+
+// A destination that has never had the lease has no signed grants to prove its assignment.
+TEST_F(AttachmentTest, RestoreWithoutLogsKeepsANewDestinationOnlyIfTheBackupHasItsAssignment) {
+  const ControlPlane::Backup unassigned_backup = control_plane_.take_backup();
+  control_plane_.get_assignments().set_assignment(volume_.name, h2_.get_host(), true);
+  const ControlPlane::Backup assigned_backup = control_plane_.take_backup();
+  LeaseSession& destination = h2_.create_session(volume_);
+  destination.request_standby(first_);
+  wait_until([&] { return destination.find_attached_volume() != nullptr; });
+  h1_.set_paused(true);
+  start_restore(unassigned_backup);
+  cluster_.run_for(5s);
+  EXPECT_FALSE(cluster_.get_record(volume_).lease.replay);
+
+  start_restore(assigned_backup);
+  cluster_.run_for(5s);
+  finish_restore();
+  h1_.set_paused(false);
+  wait_until([&] { return first_.move_application(destination); });
+  EXPECT_EQ(read(destination, kX), x1_);
+}
+
+TEST_F(MigrationTest, RestoreWithoutLogsDoesNotReviveAStandbyThatAForcedAttachHasFenced) {
+  probe_destination();
+  partition(h1_.get_host(), kControllerHost);
+  write(attach(h3_), kX);
+  for (SimulatedClient* host : {&h2_, &h3_}) host->set_paused(true);
+  cluster_.set_controller_available(false);
+  heal(h1_.get_host(), kControllerHost);
+  start_restore(backup_);
+  wait_until([&] { return get_lease().replay.has_value(); });
+  finish_restore();
+  EXPECT_FALSE(get_standby_info(get_lease()));
+  wait_until([&] { return first_.is_finished(); });
+}
+
+TEST_F(MigrationTest, RestoreDoesNotReviveAStandbyWhoseReleaseTheBackupOrTheLogsHave) {
+  partition(h2_.get_host(), kControllerHost);
+  control_plane_.execute([&](const auto& logic) {
+    return controller::plan_release(logic.state, destination_.get_holder_name());
+  });
+  const ControlPlane::Backup later_backup = control_plane_.take_backup();
+  h1_.set_paused(true);
+  cluster_.set_controller_available(false);
+  heal(h2_.get_host(), kControllerHost);
+  for (const bool replays_effects : {true, false}) {
+    start_restore(replays_effects ? backup_ : later_backup, replays_effects);
+    cluster_.run_for(5s);
+    EXPECT_FALSE(get_lease().replay && get_lease().replay->standby_claim);
+  }
+  finish_restore();
+  EXPECT_FALSE(get_standby_info(get_lease()));
 }
 
 // H2 reaches no member, so H1 has not been fenced when H3 gets the lease.

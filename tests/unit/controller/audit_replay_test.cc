@@ -191,6 +191,28 @@ TEST_F(AuditReplayTest, StateAfterTheRestoreOfAnOlderBackupDoesNotReplaceANewerB
   EXPECT_THAT(restore_volume(Revision{50}).host_names, ElementsAre("former"));
 }
 
+TEST_F(AuditReplayTest, DetachOfAVolumeThatWasThenRolledBackAndDeletedIsKept) {
+  volume.lease = {.epoch = LeaseEpoch{1},
+                  .holder_kind = HolderKind::kClient,
+                  .holder = "host",
+                  .attach_epoch = LeaseEpoch{1}};
+  take_backup();
+  {
+    EffectLog log{path};
+    start_log(log, 50);
+    volume.lease.holder_kind = HolderKind::kNone;
+    volume.lease.has_attachment_ended = true;
+    commit_volume(log, 101);
+    VolumeRecord predecessor = volume;
+    commit_rollback(log, 102, VolumeId{2});
+    predecessor.name = format_predecessor_name(predecessor.volume_id);
+    log.record_writes(Revision{103},
+                      {{.key = get_record_key(predecessor)}, {.key = get_record_key(volume)}});
+  }
+  EXPECT_EQ(restore_volume().lease.get_attachment_holder(), "");
+  EXPECT_THAT(problems, IsEmpty());
+}
+
 TEST_F(AuditReplayTest, RollbackThatAnEarlierRestoreHasUndoneIsReported) {
   {
     EffectLog log{path};

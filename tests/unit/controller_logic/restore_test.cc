@@ -657,6 +657,19 @@ TEST_F(RestoreTest, DrainOfANodeThatTheBackupLacksContinues) {
   EXPECT_EQ(state.get_node("node-5").record.state, api::NodeState::kDraining);
 }
 
+TEST_F(RestoreTest, DrainOfANodeThatHasJoinedAgainSinceTheBackupContinues) {
+  add_nodes(1);
+  set_node_state(5, api::NodeState::kRemoved);
+  take_backup();
+  wipe_node(5);
+  set_node_state(5, api::NodeState::kDraining);
+  copy_effect_log();
+  restore_backup();
+  send_heartbeat(5);
+  finish_restore();
+  EXPECT_EQ(state.get_node("node-5").record.state, api::NodeState::kDraining);
+}
+
 TEST_F(RestoreTest, DrainOfAStoreThatTheBackupLacksContinues) {
   add_nodes(1);
   NodeRecord node = state.get_node("node-5").record;

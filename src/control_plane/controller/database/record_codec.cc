@@ -26,7 +26,9 @@ KEEL_JSON_FIELDS(controller::LineageRecord, lineage_id, rollback_request_id, is_
                  base_ranges);
 KEEL_JSON_FIELDS(controller::StandbyRecord, holder, attach_epoch, is_source, last_lease_epoch,
                  has_requests);
-KEEL_JSON_FIELDS(controller::ReplayRecord, membership_epoch, effect_revision, detached_epochs);
+KEEL_JSON_FIELDS(controller::StandbyClaim, standby, peer_attach_epoch, grants_revision);
+KEEL_JSON_FIELDS(controller::ReplayRecord, membership_epoch, effect_revision, detached_epochs,
+                 standby_claim);
 KEEL_JSON_FIELDS(controller::LeaseRecord, epoch, holder_kind, holder, is_takeover, attach_epoch,
                  attach_request_ids, report_number, confirmed_revision, is_report_requested,
                  unconfirmed_update_revision, epoch_floor, claimed_snapshot_id,

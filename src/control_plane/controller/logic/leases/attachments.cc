@@ -118,6 +118,14 @@ void adopt_attachment(VolumeRecord& volume, LeaseEpoch attach_epoch) {
   lease.has_attachment_ended = volume.is_predecessor();
 }
 
+// Any other attachment on the members has fenced the standby.
+void adopt_standby(const StandbyClaim& claim, LeaseRecord& lease) {
+  if (lease.attach_epoch == LeaseEpoch{}) return;
+  if (claim.peer_attach_epoch ? claim.peer_attach_epoch == lease.attach_epoch
+                              : claim.standby.attach_epoch > lease.attach_epoch)
+    lease.restored_standby = claim.standby;
+}
+
 }  // namespace
 
 bool is_active_attachment(const LeaseRecord& lease, std::optional<LeaseEpoch> attach_epoch) {
@@ -197,6 +205,8 @@ void restore_attachment(VolumeRecord& volume, LeaseEpoch attach_epoch) {
   lease.restored_standby = get_standby_info(lease);
   lease.standby.reset();
   if (attach_epoch != lease.attach_epoch) adopt_attachment(volume, attach_epoch);
+  if (lease.replay && lease.replay->standby_claim)
+    adopt_standby(*lease.replay->standby_claim, lease);
   if (lease.has_attachment_ended) lease.restored_standby.reset();
   if (!lease.replay) return;
   const auto is_detached = [&](LeaseEpoch epoch) {

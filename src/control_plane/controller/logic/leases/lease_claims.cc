@@ -189,7 +189,48 @@ Transaction plan_volume_recovery(const Context& context, const api::HolderReport
   return transaction;
 }
 
+// A standby's last grants may have settings and members that are long out of date, so it claims
+// only its role. They are signed only if it has had the lease. Only a restore accepts the claim,
+// because `keel host release` cannot end a standby that no record names.
+std::optional<VolumeRecord> apply_standby_claim(const Context& context,
+                                                const api::HolderReport& report) {
+  const wire::Lease& claim = *report.claim;
+  const Revision grants_revision = api::get_grants_revision(claim.stripes);
+  if (!needs_standby_claim(context.state, claim.volume_id, grants_revision) ||
+      !report.report.attach_epoch || !claim.stripes.front().standby ||
+      find_name_error("holder", claim.holder))
+    return std::nullopt;
+  VolumeRecord volume = *context.state.find_volume(claim.volume_id);
+  if (!context.is_visible(volume)) {
+    if (!is_authentic(context, claim) || !context.host_name || claim.tenant != volume.tenant)
+      return std::nullopt;
+    set_assignment(volume, *context.host_name, /*is_assigned=*/true);
+  }
+  const LeaseEpoch attach_epoch = *report.report.attach_epoch;
+  const wire::StandbyInfo& granted = *claim.stripes.front().standby;
+  const bool has_handed_over = granted.attach_epoch != attach_epoch;
+  get_or_create_replay(volume.lease).standby_claim = StandbyClaim{
+      .standby = {attach_epoch, granted.is_source != has_handed_over, claim.holder},
+      .peer_attach_epoch = has_handed_over ? std::optional{granted.attach_epoch} : std::nullopt,
+      .grants_revision = grants_revision};
+  return volume;
+}
+
 }  // namespace
+
+bool is_standby_report(const wire::LeaseReport& report) {
+  return report.suspension && report.suspension->is_standby;
+}
+
+bool needs_standby_claim(const ClusterState& state, VolumeId volume_id, Revision grants_revision) {
+  const VolumeRecord* volume = state.find_volume(volume_id);
+  if (volume == nullptr || volume->provenance != Provenance::kBackup || volume->is_predecessor())
+    return false;
+  const ReplayRecord replay = volume->lease.replay.value_or(ReplayRecord{});
+  return grants_revision >
+         std::max({volume->stripes.front().grant_revision, replay.effect_revision,
+                   replay.standby_claim ? replay.standby_claim->grants_revision : Revision{}});
+}
 
 bool needs_claim(const ClusterState& state, VolumeId volume_id, LeaseEpoch lease_epoch) {
   const VolumeRecord* volume = state.find_volume(volume_id);
@@ -217,7 +258,14 @@ Transaction plan_claims(const Context& context, std::span<const api::HolderRepor
   Transaction transaction;
   std::set<VolumeId> volume_ids;
   for (const api::HolderReport& report : reports) {
+    if (transaction.size() == kTransactionVolumeCountMax) break;
     const std::optional<wire::Lease>& claim = report.claim;
+    if (claim && is_standby_report(report.report)) {
+      std::optional<VolumeRecord> volume = apply_standby_claim(context, report);
+      if (volume && volume_ids.insert(volume->volume_id).second)
+        transaction.push_back(state.make_write(*std::move(volume)));
+      continue;
+    }
     if (!claim || !needs_claim(state, claim->volume_id, claim->lease_epoch) ||
         find_claim_error(context, *claim) || !volume_ids.insert(claim->volume_id).second)
       continue;
@@ -229,7 +277,6 @@ Transaction plan_claims(const Context& context, std::span<const api::HolderRepor
       continue;
     if (volume == nullptr) return plan_volume_recovery(context, report);
     transaction.push_back(state.make_write(apply_claim(context, report, *volume)));
-    if (transaction.size() == kTransactionVolumeCountMax) break;
   }
   return transaction;
 }

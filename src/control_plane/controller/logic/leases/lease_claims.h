@@ -12,6 +12,9 @@
 namespace keel::controller {
 
 bool needs_claim(const ClusterState& state, VolumeId volume_id, LeaseEpoch lease_epoch);
+bool is_standby_report(const wire::LeaseReport& report);
+// Returns whether a standby with these grants knows more than the backup, the logs and all claims.
+bool needs_standby_claim(const ClusterState& state, VolumeId volume_id, Revision grants_revision);
 
 // Returns why `claim` is refused, if it is needed and invalid.
 std::optional<std::string> find_claim_error(const Context& context, const wire::Lease& claim);

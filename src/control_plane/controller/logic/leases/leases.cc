@@ -322,9 +322,13 @@ api::LeaseUpdate build_lease_update(const Context& context, const api::HolderRep
   const VolumeRecord* volume = state.find_volume(update.volume_id);
   const bool is_held = find_held_volume(context, report.report) != nullptr;
   if (state.is_restoring()) {
-    update.needs_claim = !report.claim && !(suspension && suspension->is_standby) &&
-                         needs_claim(state, update.volume_id, update.lease_epoch);
-    if (report.claim) update.claim_error = find_claim_error(context, *report.claim).value_or("");
+    const bool is_standby = is_standby_report(report.report);
+    update.needs_claim =
+        !report.claim &&
+        (is_standby ? needs_standby_claim(state, update.volume_id, report.grants_revision)
+                    : needs_claim(state, update.volume_id, update.lease_epoch));
+    if (report.claim && !is_standby)
+      update.claim_error = find_claim_error(context, *report.claim).value_or("");
     // A member that has lost its promise of that later lease serves as soon as the restore ends.
     update.is_suspended =
         !suspension &&

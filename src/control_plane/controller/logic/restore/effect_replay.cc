@@ -109,10 +109,10 @@ EffectReplayResult replay_effects(std::vector<Effects> log, RestoredRecords& rec
       // No holder can claim a volume that was never attached.
       if (effect.state.lease_epoch != LeaseEpoch{} || effect.state.is_reader)
         records.add_logged_volume(effect.state);
-    } else if (!effect.is_deleted) {
-      apply_logged_volume(effect.state, *volume);
-    } else if (volume->is_predecessor()) {
+    } else if (effect.is_deleted && volume->is_predecessor()) {
       records.remove_predecessor(effect.state.volume_id);
+    } else {
+      apply_logged_volume(effect.state, *volume);
     }
   }
   return result;

@@ -104,9 +104,8 @@ std::vector<VolumeEffect> EffectTracker::apply_volume_writes(const Transaction& 
   }
   for (const auto& [volume_id, effect] : replaced) {
     if (!effect.record) continue;
-    effects.push_back(
-        {.state = {.volume_id = volume_id, .tenant = effect.state.tenant, .revision = revision_},
-         .is_deleted = true});
+    effects.push_back({.state = effect.state, .is_deleted = true});
+    effects.back().state.revision = revision_;
   }
   return effects;
 }

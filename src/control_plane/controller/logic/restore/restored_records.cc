@@ -99,9 +99,8 @@ void RestoredRecords::add_logged_volume(LoggedVolumeRecord volume) {
 void RestoredRecords::set_drains(const DrainEffect& drain) {
   const auto entry = records_.find(std::string{kNodeKeyPrefix} + drain.node_name);
   auto* node = entry == records_.end() ? nullptr : std::get_if<NodeRecord>(&entry->second);
-  if (node != nullptr && node->state == api::NodeState::kRemoved) return;
   drains_[drain.node_name] = drain;
-  if (node != nullptr) apply_drain(drain, *node);
+  if (node != nullptr && node->state != api::NodeState::kRemoved) apply_drain(drain, *node);
 }
 
 RestoreRecord RestoredRecords::make_restore_record() const {

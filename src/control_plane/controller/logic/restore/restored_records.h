@@ -32,7 +32,7 @@ class RestoredRecords {
   void remove_predecessor(VolumeId volume_id);
   void raise_generations(const std::map<StoreId, std::uint64_t>& generations);
   void add_logged_volume(LoggedVolumeRecord volume);
-  // Changes no node whose removal the backup has.
+  // A node whose removal the backup has gets the drain only once it has joined again.
   void set_drains(const DrainEffect& drain);
   void revoke_token(const security::Sha256& sha256);
   void set_cluster_key(security::ClusterKeyId id);

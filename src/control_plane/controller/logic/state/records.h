@@ -122,12 +122,22 @@ struct StandbyRecord {
   bool has_requests = false;
 };
 
-// What the audit logs have added to a volume's record. It lasts until the verification.
+// A host that has reported during a restore that it is in standby.
+struct StandbyClaim {
+  wire::StandbyInfo standby;
+  // The attachment to which it has handed the lease. Absent if it has never had the lease.
+  std::optional<LeaseEpoch> peer_attach_epoch;
+  Revision grants_revision{};
+};
+
+// What the audit logs and a standby have added to a volume's record. It lasts until the
+// verification.
 struct ReplayRecord {
   // The lease's epoch before the replay, under which the stripes had their recorded members.
   LeaseEpoch membership_epoch{};
   Revision effect_revision{};  // Grants with a lower issued_revision are older than the record.
   std::vector<LeaseEpoch> detached_epochs{};  // Ended attachments, from logs without effects.
+  std::optional<StandbyClaim> standby_claim{};
 };
 
 struct LeaseRecord {
