@@ -1,6 +1,7 @@
 #include "control_plane/controller/logic/placement/capacity.h"
 
 #include "control_plane/controller/logic/repair/recovery.h"
+#include "control_plane/controller/logic/repair/replacement.h"
 #include "data_plane/shard/space_limits.h"
 
 namespace keel::controller {
@@ -39,9 +40,21 @@ double get_booked_share(const Context& context, const StoreEntry& store, const B
                   booking.get_bytes() / std::max(get_bookable_bytes(context.policy, store), 1.0));
 }
 
-std::uint64_t get_witness_space_bytes(const Policy& policy, const StoreEntry& store) {
-  return std::max(
-      0.0, get_usable_bytes(store) - store.booking.get_base_bytes() / policy.space_overcommit);
+std::uint64_t get_witness_space_bytes(const Context& context, const StoreEntry& store) {
+  const double overcommit = context.policy.space_overcommit;
+  const Booking& booking = store.booking;
+  double space_bytes =
+      std::max(0.0, get_usable_bytes(store) - booking.get_base_bytes() / overcommit);
+  if (booking.get_bytes() <= get_rebuildable_bytes(context.policy, store)) return space_bytes;
+  for (const StoreId store_id : context.state.get_store_ids()) {
+    const StoreEntry& other = context.state.get_store(store_id);
+    if (other.booking.get_replica_count() == 0 || get_urgency(context, other) != Urgency::kLoss)
+      continue;
+    space_bytes =
+        std::max(space_bytes,
+                 booking.get_witness_bytes({.replica_domains = {other.domain_id}}) / overcommit);
+  }
+  return space_bytes;
 }
 
 }  // namespace keel::controller

@@ -18,7 +18,8 @@ double get_rebuildable_bytes(const Policy& policy, const StoreEntry& store);
 // Returns the larger of the two fractions of those limits that `booking` takes.
 double get_booked_share(const Context& context, const StoreEntry& store, const Booking& booking);
 
-// Returns the space that neither replicas nor the quotas of witnesses have booked.
-std::uint64_t get_witness_space_bytes(const Policy& policy, const StoreEntry& store);
+// Returns the space that neither replicas nor the quotas of witnesses have booked. If a rebuild has
+// overbooked the store, the witnesses of the lost replicas still get what they have booked.
+std::uint64_t get_witness_space_bytes(const Context& context, const StoreEntry& store);
 
 }  // namespace keel::controller

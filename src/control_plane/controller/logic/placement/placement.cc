@@ -321,13 +321,25 @@ std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
     return option.get_booking().get_base_bytes() + search.demand.bytes - get_freed_bytes(option) <=
            get_rebuildable_bytes(context_.policy, *option.store);
   };
+  // The witnesses of this outage may need their space now. Each completed copy frees one of them,
+  // so a store gives that space to only one copy at a time.
+  const auto spares_witnesses = [&](const Target& option) {
+    const Booking& booking = option.get_booking();
+    return booking.get_base_bytes() + search.demand.bytes - get_freed_bytes(option) +
+               booking.get_witness_bytes({.replica_domains = {replaced_store->domain_id}}) <=
+           get_rebuildable_bytes(context_.policy, *option.store);
+  };
   const bool may_overbook = is_urgent && find_target(search, is_admitted) == nullptr;
   const auto has_capacity = [&](const Target& option) {
     if (excluded_store_ids.contains(option.store->get_id())) return false;
     return may_overbook ? has_space(option) && fits_copy(option) : is_admitted(option);
   };
   const auto is_ready = [&](const Target& option) {
-    return can_receive_copy(option, slot) && has_capacity(option);
+    return can_receive_copy(option, slot) && has_capacity(option) &&
+           has_space_for_copy(context_.state, *option.store, volume, stripe, slot,
+                              option.incoming_rebuild_count) &&
+           (!may_overbook || slot == wire::kWitnessSlot || option.incoming_rebuild_count == 0 ||
+            spares_witnesses(option));
   };
   // The member waits for a store of its family or its host that is only busy with other copies.
   const FamilyKey family_key = make_family_key(volume, stripe_index, slot);

@@ -36,11 +36,12 @@ bool is_nearly_full(const StoreEntry& store) {
 bool is_refusing_syncs(const StoreEntry& store) { return get_syncable_bytes(store) == 0; }
 
 bool has_space_for_copy(const ClusterState& state, const StoreEntry& store,
-                        const VolumeRecord& volume, const StripeRecord& stripe,
-                        std::uint32_t slot) {
+                        const VolumeRecord& volume, const StripeRecord& stripe, std::uint32_t slot,
+                        std::uint32_t running_copy_count) {
   // A lost member's own store frees its space, and any store may have the blocks that it shares.
   if (slot == wire::kWitnessSlot || store.get_id() == stripe.members[slot].store_id) return true;
-  return get_syncable_bytes(store) > (shares_blocks(state, volume) ? 0 : stripe.allocated_bytes);
+  const std::uint64_t copy_bytes = shares_blocks(state, volume) ? 0 : stripe.allocated_bytes;
+  return get_syncable_bytes(store) > (running_copy_count + 1) * copy_bytes;
 }
 
 std::optional<StripeRecord> move_unsyncable_replica(const Context& context,

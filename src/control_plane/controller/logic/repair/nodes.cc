@@ -367,7 +367,7 @@ api::StoreDirective build_directive(const Context& context, const StoreHeartbeat
     directive.next_generation = entry->record.get_next_generation();
     directive.may_start_serving = store.generation >= entry->record.first_generation;
   }
-  directive.witness_space_bytes = get_witness_space_bytes(context.policy, *entry);
+  directive.witness_space_bytes = get_witness_space_bytes(context, *entry);
   directive.queried_volume_ids.assign(entry->queried_volume_ids.begin(),
                                       entry->queried_volume_ids.end());
   // Members that changed after the node's record was written are sent with the next heartbeat.

@@ -12,6 +12,11 @@
 namespace keel::controller {
 namespace {
 
+bool is_store_lost(const Context& context, const StoreEntry& store) {
+  return !store.is_current ||
+         context.has_timed_out(store.heartbeat_time, context.policy.replacement_timeout);
+}
+
 // Returns another member of the stripe that is in the failure domain of the slot's destination.
 const Member* find_conflicting_member(const ClusterState& state, const StripeRecord& stripe,
                                       std::uint32_t slot) {
@@ -120,6 +125,15 @@ std::optional<StripeRecord> cancel_other_moves(StripeRecord stripe, std::uint32_
   return is_changed ? std::optional{std::move(stripe)} : std::nullopt;
 }
 
+// A draining node that is down may only be restarting, and its return would not undo an
+// overbooking.
+bool may_overbook_for(const Context& context, const Member& member) {
+  const StoreEntry& store = context.state.get_store(member.store_id);
+  return get_member_urgency(context, member) == Urgency::kLoss &&
+         (member.is_lost || store.node_state != api::NodeState::kDraining ||
+          is_store_lost(context, store));
+}
+
 // Returns the changed stripe, if it can start a replacement or must give up a move.
 std::optional<StripeRecord> start_replacement(const Context& context, const VolumeRecord& volume,
                                               std::size_t stripe_index, Placer& placer,
@@ -138,7 +152,7 @@ std::optional<StripeRecord> start_replacement(const Context& context, const Volu
     member.destination.reset();
     return stripe;
   } else {
-    const bool is_urgent = urgency == Urgency::kLoss;
+    const bool is_urgent = may_overbook_for(context, member);
     store_id = placer.place_replacement(volume, stripe_index, *slot, is_urgent, avoided_store_ids);
     if (!store_id && !avoided_store_ids.empty())
       store_id = placer.place_replacement(volume, stripe_index, *slot, is_urgent);
@@ -197,9 +211,7 @@ bool has_reader_of_restarted_replica(const Context& context, const VolumeRecord&
 
 Urgency get_urgency(const Context& context, const StoreEntry& store) {
   if (is_in_maintenance(store)) return Urgency::kNone;
-  if (!store.is_current ||
-      context.has_timed_out(store.heartbeat_time, context.policy.replacement_timeout))
-    return Urgency::kLoss;
+  if (is_store_lost(context, store)) return Urgency::kLoss;
   if (store.node_state == api::NodeState::kActive) return Urgency::kNone;
   return context.is_down(store) ? Urgency::kLoss : Urgency::kDrain;
 }

@@ -1,0 +1,91 @@
+// A node fails in a cluster whose space is fully booked.
+
+#include "unit/controller_logic/planner_fixture.h"
+
+namespace keel::controller {
+namespace {
+
+class RebuildSpaceTest : public PlannerTest {
+ protected:
+  void fill_nodes(unsigned node_count) {
+    policy.is_rebalancing = false;
+    add_nodes(node_count);
+    fill_cluster({.name = "a", .size_bytes = 50 * kGiB, .stripe_count = 1});
+  }
+  void remove_first_node() {
+    silent_nodes = {0};
+    advance_time(policy.node_timeout + 1s);
+    set_node_state(0, api::NodeState::kRemoved);
+  }
+  const StoreEntry& get_store(std::size_t node_index) const {
+    return state.get_store(nodes[node_index].stores[0].store_id);
+  }
+  // Returns what the store's witnesses may need while the first node is down.
+  std::uint64_t get_outage_bytes(std::size_t node_index) const {
+    return get_store(node_index)
+        .booking.get_witness_bytes({.replica_domains = {get_store(0).domain_id}});
+  }
+  void finish_repairs(int round_count) {
+    for (; round_count > 0; --round_count)
+      for (const wire::Lease& lease : run_planner(1s)) finish_repair(lease);
+  }
+};
+
+TEST_F(RebuildSpaceTest, OnlyOneCopyAtATimeTakesTheSpaceOfAStoresServingWitnesses) {
+  fill_nodes(4);
+  remove_first_node();
+  run_planner(1s);
+  std::uint32_t copy_count = 0;
+  for (const std::size_t index : {1, 2, 3}) {
+    const StoreEntry& store = get_store(index);
+    copy_count += store.incoming_rebuild_count;
+    // Witnesses move at once, and need about 1 GiB each.
+    EXPECT_LE(store.booking.get_base_bytes() + get_outage_bytes(index),
+              get_bookable_bytes(policy, store) + 60 * kGiB);
+  }
+  EXPECT_GE(copy_count, 3);
+}
+
+TEST_F(RebuildSpaceTest, ServingWitnessesKeepTheirBookedSpaceUntilTheRebuildEnds) {
+  fill_nodes(4);
+  remove_first_node();
+  const std::uint64_t replica_count = get_store(0).booking.get_replica_count();
+  for (int round = 0; round < 30; ++round) {
+    finish_repairs(1);
+    for (const std::size_t index : {1, 2, 3})
+      ASSERT_GE(send_heartbeat(index).stores.at(0).witness_space_bytes, get_outage_bytes(index));
+  }
+  EXPECT_LT(get_store(0).booking.get_replica_count(), replica_count / 4);
+}
+
+TEST_F(RebuildSpaceTest, ConcurrentCopiesFitTheFreeSpaceTogether) {
+  add_nodes(3);
+  for (int index = 0; index < 12; ++index) {
+    VolumeRecord volume = create_small_volume(std::to_string(index));
+    volume.stripes[0].allocated_bytes = kGiB;
+    ASSERT_TRUE(commit_transaction({state.make_write(std::move(volume))}));
+  }
+  add_nodes(1);
+  api::StoreHeartbeat& target = nodes[3].stores[0];
+  target.used_bytes = target.capacity_bytes - 5 * kGiB / 2;
+  send_new_report(3);
+  ASSERT_GT(get_store(0).booking.get_replica_count(), 2);
+  remove_first_node();
+  run_planner(1s);
+  EXPECT_EQ(get_store(3).incoming_rebuild_count, 2);
+}
+
+TEST_F(RebuildSpaceTest, SilentDrainingNodeOverbooksOnlyAfterTheReplacementTimeout) {
+  fill_nodes(5);
+  set_node_state(0, api::NodeState::kDraining);
+  silent_nodes = {0};
+  finish_repairs(30);
+  expect_bookings_within_capacity();
+  ASSERT_GT(get_store(0).booking.get_replica_count(), 4);
+  advance_time(policy.replacement_timeout);
+  finish_repairs(60);
+  EXPECT_LE(get_store(0).booking.get_replica_count(), 1);  // It may fit no eligible store.
+}
+
+}  // namespace
+}  // namespace keel::controller
