@@ -17,7 +17,10 @@ The leader fences a destination that for 4 s reports a stripe as unavailable, if
 shards' `holder_silences` do not serve as evidence here: each report of the destination ends the query for them. With 6 s instead of 4, the source would
 miss its 8 s, because the destination first has to notice the loss.
 
-**What remains.** If a member of every such stripe is down too, the leader cannot tell the destination's fault from the stripe's, and the source waits.
-The expected failure `SourceContinuesWhileANodeIsDown` shows it.
+If one of the stripe's nodes is down too, "unavailable" does not tell the destination's fault from the stripe's, and the source first kept waiting.
+A holder now also reports that it reaches no member at all, and asks the idle witness once both replicas are silent. Two members with heartbeats then
+suffice. Only a fault of the destination, or of two nodes' links at once, explains that.
+
+**Rejected.** Fencing a destination that reaches one member while another is down: the third's link may have failed, and the source could not continue either.
 
 **Tests.** `HandoverTest.RequestThatCannotCompleteDoesNotBlockOtherStripes` and `PartitionedDestinationTest`.

@@ -26,8 +26,10 @@ one in maintenance with the view change.
 A replica that restarts in maintenance after the detach has been told by no holder, and a reader may not settle its parent's
 writes. The leader therefore takes the volume's lease once for a few seconds.
 
-**What remains.** The leader does not notice the end of a partition between such a replica and the holder, so the reader still
-needs a controller then. The expected failure is `ReturnedReplicaTest.ReaderFailsOverToAReplicaThatWasCutOffUntilTheDetach`.
+That missed a replica that was cut off from the holder until the detach, because the leader does not notice the end of a partition.
+A holder therefore reports whether the excluded replica has answered a renewal with the present `delta_base`. If not, the leader takes
+the lease in the same way, once that node is up and a snapshot is attached. Taking it at every attach of a snapshot would miss a
+partition that outlasts the attach.
 
 **Cost.** A combined read takes two requests, and each shard searches its members for the parent. A listing of changes then
 includes trims of blocks that had no data.

@@ -177,6 +177,7 @@ void Holder::start_flush() {
 
 void Holder::stop() {
   if (std::exchange(report_delay_end_, {})) update_report();
+  if (needs_replica_renewal()) report_.needs_replica_renewal = true;
   if (group_.has_served() || group_.get_grant().is_progress_complete) {
     report_.member_progress.emplace();
     for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
@@ -269,8 +270,12 @@ void Holder::run_step() {
 //
 // It also asks while the stripe is degraded, because only an unanswered request reveals a silent
 // pair member, and the reader of a snapshot may wait for the failover to sync the stale replica.
+// While both replicas are silent, the report must say whether the witness is too.
 void Holder::inspect_members() {
-  if (!group_.get_grant().needs_inspection && group_.get_pair().is_clean()) return;
+  if (!group_.get_grant().needs_inspection && group_.get_pair().is_clean() &&
+      !(is_member_silent(0) && is_member_silent(1))) {
+    return;
+  }
   if (group_.get_time() >= inspection_time_) {
     activity_time_ = group_.get_time();
     inspection_time_ = activity_time_ + kInspectionInterval;
@@ -447,11 +452,28 @@ bool Holder::flush_members() {
                         witness.committed_view_id == group_.get_view_id() || !witness.is_healthy());
 }
 
+bool Holder::is_member_silent(std::uint32_t slot) const {
+  const Health health = group_.get_link(slot).channel.get_health();
+  return health == Health::kSilent || health == Health::kUnreachable;
+}
+
+bool Holder::needs_replica_renewal() const {
+  const Pair pair = group_.get_pair();
+  return !group_.has_served() ||
+         (!pair.is_clean() &&
+          group_.get_link(pair.excluded_slot).renewed_delta_base < group_.get_delta_base());
+}
+
 void Holder::update_report() {
   wire::StripeReport report{.is_available = is_serving() || idle_failover_time_ != kNever,
                             .excluded_slot = group_.get_pair().excluded_slot,
                             .snapshot = snapshots_.get_summary()};
   if (!report.is_available) report.full_member_id = full_member_id_;
+  if (!report.is_available && is_member_silent(0) && is_member_silent(1) &&
+      is_member_silent(wire::kWitnessSlot))
+    report.is_isolated = true;
+  if (group_.get_grant().avoided_slot && needs_replica_renewal())
+    report.needs_replica_renewal = true;
   if (takeover_) report.awaited_member = takeover_->get_awaited_member();
   if (group_.is_swap_requested())
     report.swap_membership_version = group_.get_grant().membership_version;
@@ -505,6 +527,7 @@ void Holder::handle_renewal(MemberLink& link, const wire::FrameHeader& header) {
   link.is_renewing = false;
   if (header.result == wire::Result::kStaleView) return;
   if (header.result != wire::Result::kOk) return group_.penalize_link(link);
+  link.renewed_delta_base = header.delta_base;
   if ((header.flags & wire::kFlagCommit) != 0) {
     link.committed_view_id = header.view_id;
     link.committed_through = header.settled_through;

@@ -137,6 +137,9 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void propose_view(Pair pair);
   void check_idle();
   bool flush_members();
+  // Whether the member in `slot` is silent or unreachable. A refusal is an answer.
+  bool is_member_silent(std::uint32_t slot) const;
+  bool needs_replica_renewal() const;
   void update_report();
 
   void handle_renewal(MemberLink& link, const wire::FrameHeader& header);

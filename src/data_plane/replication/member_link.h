@@ -88,6 +88,7 @@ class MemberLink final : private transport::ChannelObserver {
   // These are the view and the member's settled_through at its last renewal with kFlagCommit.
   ViewId committed_view_id{};
   Sequence committed_through{};
+  Sequence renewed_delta_base{};  // The member's delta_base at its last renewal.
   // In this view, a witness was last told to discard its tail, which may hold withdrawn writes.
   ViewId clean_view_id{};
 

@@ -135,6 +135,11 @@ struct StripeReport {
   std::optional<AbsentMember> awaited_member{};  // The takeover waits until it is abandoned.
   // The stripe is unavailable, and this member has had no space for the view change.
   std::optional<MemberId> full_member_id{};
+  // The stripe is unavailable, and the holder reaches no member. Both flags are true or absent.
+  std::optional<bool> is_isolated{};
+  // The excluded replica may not know that its tail is settled through delta_base. Only a holder
+  // that has stopped, or whose stripe has a member in maintenance, reports that.
+  std::optional<bool> needs_replica_renewal{};
 
   bool operator==(const StripeReport&) const = default;
 };

@@ -3,7 +3,6 @@
 #include "control_plane/controller/logic/repair/nodes.h"
 #include "control_plane/controller/logic/volumes/snapshots.h"
 #include "simulation/tests/script_fixture.h"
-#include "support/known_issue.h"
 
 namespace keel::simulation {
 namespace {
@@ -237,8 +236,7 @@ TEST_F(ReturnedReplicaTest, ReaderFailsOverToAReplicaThatRestartedAfterTheDetach
 
 TEST_F(ReturnedReplicaTest, ReaderFailsOverToAReplicaThatWasCutOffUntilTheDetach) {
   isolate(a_);
-  const bool has_completed = can_read_without_controller([&] { reconnect(a_); });
-  test::expect_known_issue([&] { EXPECT_TRUE(has_completed); });
+  EXPECT_TRUE(can_read_without_controller([&] { reconnect(a_); }));
 }
 
 // With its witness on C's former store, the clone would start with two lost members.

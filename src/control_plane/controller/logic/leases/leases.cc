@@ -152,6 +152,8 @@ void apply_stripe_report(const ClusterState& state, const wire::StripeReport& re
                     absl::c_none_of(stripe.members, std::mem_fn(&Member::is_lost));
   stripe.is_available = report.is_available;
   stripe.full_member_id = report.full_member_id;
+  stripe.is_isolated = report.is_isolated.value_or(false);
+  stripe.needs_replica_renewal = report.needs_replica_renewal.value_or(false);
   if (report.is_available) stripe.excluded_slot = report.excluded_slot;
   if (report.member_progress && report.member_progress->size() <= wire::kMemberCount) {
     stripe.member_progress = *report.member_progress;
@@ -442,6 +444,7 @@ void start_lease(VolumeRecord& volume, HolderKind holder_kind, const std::string
     stripe.replaced_member.reset();
     stripe.is_progress_complete = stripe.has_final_progress.value_or(was_released);
     stripe.has_final_progress = false;
+    stripe.is_isolated = false;
     stripe.awaited_member.reset();
   }
 }

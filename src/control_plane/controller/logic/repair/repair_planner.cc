@@ -44,7 +44,8 @@ bool is_holder_active(const Context& context, const VolumeRecord& volume, Durati
   });
 }
 
-// Returns whether the holder reports a stripe as unavailable although all its members are up.
+// Returns whether the holder reports a stripe as unavailable although all its members are up, or
+// reaches none of them although two are up.
 bool is_holder_partitioned(const Context& context, const VolumeRecord& volume) {
   const auto is_up = [&](const Member& member) {
     const StoreEntry& store = context.state.get_store(member.store_id);
@@ -53,7 +54,7 @@ bool is_holder_partitioned(const Context& context, const VolumeRecord& volume) {
   return volume.lease.holder_kind == HolderKind::kClient &&
          std::ranges::any_of(volume.stripes, [&](const StripeRecord& stripe) {
            return !stripe.is_available && !stripe.full_member_id &&
-                  std::ranges::all_of(stripe.members, is_up);
+                  std::ranges::count_if(stripe.members, is_up) >= (stripe.is_isolated ? 2 : 3);
          });
 }
 

@@ -189,7 +189,8 @@ std::optional<StripeRecord> follow_parent(const Context& context, const VolumeRe
 }
 
 // A reader can use a stale replica only once a holder has told it which writes of its tail are
-// settled. A replica in maintenance gets no resync, so no other repair does that after its restart.
+// settled. A replica in maintenance gets no resync, so no other repair does that after its restart
+// or a partition.
 bool has_reader_of_restarted_replica(const Context& context, const VolumeRecord& volume,
                                      const StripeRecord& stripe) {
   if (stripe.is_clean || stripe.excluded_slot == wire::kWitnessSlot ||
@@ -201,7 +202,7 @@ bool has_reader_of_restarted_replica(const Context& context, const VolumeRecord&
     const VolumeRecord& clone = *context.state.find_volume(clone_id);
     return clone.is_reader && stripe.replicated_snapshot_id < clone.origin->snapshot_id;
   };
-  return store.start_revision > volume.lease.confirmed_revision &&
+  return (stripe.needs_replica_renewal || store.start_revision > volume.lease.confirmed_revision) &&
          absl::c_all_of(stripe.members,
                         [&](const Member& member) { return context.is_live(member); }) &&
          absl::c_any_of(context.state.get_clone_ids(volume.volume_id), lacks_snapshot);

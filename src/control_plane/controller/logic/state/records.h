@@ -72,6 +72,9 @@ struct StripeRecord {
   std::optional<MemberId> full_member_id{};  // See wire::StripeReport.
   // By slot: the stores' first_generation before the volume's first lease. See absent_members.h.
   std::optional<std::array<std::uint64_t, wire::kMemberCount>> initial_generations{};
+  // See wire::StripeReport for both.
+  bool is_isolated = false;
+  bool needs_replica_renewal = false;
 
   bool has_destination() const {
     return std::ranges::any_of(members,
