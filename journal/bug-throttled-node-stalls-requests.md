@@ -47,7 +47,7 @@ rates the member as slow for 10 s, and so leaves it by the rules for a slow disk
 | A queue at the holder's link, or everywhere | The age must be 8 times the delay of each other member |
 | An overloaded shard | Its silence allowance raises the limit by up to 2 s |
 | A stall of the holder | The age counts ticks of a timer |
-| A paused node | The age restarts while the shard is silent |
+| A paused node | The age restarts while the shard is silent. The limit is at least twice `ping_timeout`; the first version cut a longer one short |
 
 | Longest request in the script, s | Before | Now |
 |---|---|---|

@@ -112,9 +112,12 @@ Duration ShardConnection::get_delay() const {
   return std::max(ping_delay_.get_delay(), estimator_.get_round_trip());
 }
 
+// A shard that has stopped must become silent first, whatever the ping_timeout is.
 bool ShardConnection::is_delayed() const {
+  const Duration timeout =
+      std::max(kPingDelayMax, 2 * pool_.get_network_estimate().get_failure_timeout());
   return ping_delay_.get_delay() >=
-         kPingDelayMax + kPingDelayAllowanceFactor * estimator_.get_silence_allowance();
+         timeout + kPingDelayAllowanceFactor * estimator_.get_silence_allowance();
 }
 
 void ShardConnection::record_priority_request(VolumeId volume_id, qos::Priority priority) {

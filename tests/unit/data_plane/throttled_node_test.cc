@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "unit/data_plane/loaded_volume.h"
+#include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
 namespace {
@@ -32,6 +33,17 @@ TEST(ThrottledNodeTest, EchoesOfSmallProbesDoNotKeepTheNodeInItsPairs) {
 
 TEST(ThrottledNodeTest, NodeIsLeftOutIfOnlyItsStreamsAreThrottled) {
   EXPECT_LT(measure_latency_max_ms(/*drops_large_datagrams=*/false), 1000);
+}
+
+TEST(ThrottledNodeTest, PausedNodeIsNotLeftBeforeALongPingTimeout) {
+  TestCluster cluster;
+  cluster.engine_options.ping_timeout = 1500ms;
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  client.run(Operation::kWrite, 0, kBlockBytes, 1);
+  cluster.get_node(0).process.set_paused(true);
+  const TimePoint pause_time = cluster.loop.get_time();
+  client.run(Operation::kWrite, 0, kBlockBytes, 2);
+  EXPECT_GE((cluster.loop.get_time() - pause_time) / 1ms, 1500);
 }
 
 TEST(ThrottledNodeTest, QueueThatDelaysAllMembersCausesNoFailover) {
