@@ -109,6 +109,7 @@ bool LeaseSession::cancel_migration(LeaseSession& other) {
 
 bool LeaseSession::try_move_application(LeaseSession& other) {
   if (!is_holding() || !is_current() || !other.requests_.empty()) return false;
+  if (other.environment_.process.is_paused()) return false;  // Its hypervisor is paused too.
   other.has_application_ = true;
   other.has_application_ = other.is_holding() && other.is_current();
   has_application_ = !other.has_application_;

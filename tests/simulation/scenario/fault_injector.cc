@@ -99,8 +99,13 @@ void FaultInjector::stop() {
   for (const auto& [number, undo] : std::exchange(pending_undos_, {})) undo();
   for (const TrackedVolume& volume : cluster_.get_volumes()) {
     const std::uint64_t size_bytes = volume.layout.get_volume_bytes();
-    if (cluster_.get_record(volume).size_bytes < size_bytes)
-      cluster_.update_volume(volume, {.size_bytes = size_bytes});
+    if (cluster_.get_record(volume).size_bytes >= size_bytes) continue;
+    // A pending increase refuses another one, until it is cancelled.
+    if (const auto interim = cluster_.get_record(volume).interim_allocation) {
+      cluster_.update_volume(volume, {.size_bytes = interim->size_bytes,
+                                      .reservation_iops = interim->reservation_iops});
+    }
+    cluster_.update_volume(volume, {.size_bytes = size_bytes});
   }
 }
 

@@ -22,9 +22,8 @@ class FaultInjector {
   void start();
   // Ends all temporary faults.
   void stop();
-  // They may outlast the faults. A drain may wait for their capacity, but a move must not wait for
-  // such a drain. Returns false after a violation.
-  bool release_high_reservations();
+  // Such a reservation may outlast the faults.
+  bool has_high_reservation(const TrackedVolume& volume) const;
 
  private:
   using Fault = void (FaultInjector::*)();

@@ -265,27 +265,13 @@ void FaultInjector::change_rates() {
                             .limit_iops = reservation_iops + random_.draw_from({3000, 1'000'000}),
                             .limit_bytes_per_second = std::uint64_t{1} << 34,
                             .weight = random_.draw_from({1, 1000})});
-    if (random_.draw_chance(0.5)) continue;  // It lasts until release_high_reservations.
+    if (random_.draw_chance(0.5)) continue;  // It outlasts the faults.
     schedule_undo([this, &volume] { cluster_.update_volume(volume, {.reservation_iops = 0}); });
   }
 }
 
-bool FaultInjector::release_high_reservations() {
-  const auto is_high = [&](const TrackedVolume& volume) {
-    return cluster_.get_record(volume).qos.reservation_iops == kHighReservationIops;
-  };
-  const auto has_move = [&](const TrackedVolume& volume) {
-    return std::ranges::any_of(cluster_.get_record(volume).stripes,
-                               &controller::StripeRecord::has_destination);
-  };
-  const auto has_no_move = [&] { return std::ranges::none_of(cluster_.get_volumes(), has_move); };
-  if (std::ranges::any_of(cluster_.get_volumes(), is_high) &&
-      !cluster_.expect_progress("every move finishes or is cancelled", has_no_move)) {
-    return false;
-  }
-  for (const TrackedVolume& volume : cluster_.get_volumes())
-    if (is_high(volume)) cluster_.update_volume(volume, {.reservation_iops = 0});
-  return true;
+bool FaultInjector::has_high_reservation(const TrackedVolume& volume) const {
+  return cluster_.get_record(volume).qos.reservation_iops == kHighReservationIops;
 }
 
 void FaultInjector::grow_volume() {

@@ -10,6 +10,20 @@ namespace {
 
 // Bit rot is repaired by the next scrub, unless a restart has cost the node its store.
 constexpr int kComparisonCountMax = 15;
+// A shortage of capacity that lasts this long does not come from the faults' temporary effects.
+constexpr Duration kShortageDurationMin = 100s;
+
+// Returns whether admission would now refuse the pending increase of `record`.
+bool lacks_capacity(const controller::Context& logic, const controller::VolumeRecord& record) {
+  controller::VolumeRecord unmoved = record;
+  controller::cancel_moves(logic, unmoved);
+  try {
+    controller::Placer(logic).refit_volume(record, unmoved);
+  } catch (const Error& error) {
+    return error.get_code() == StatusCode::kInsufficientCapacity;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -37,6 +51,22 @@ bool ProgressChecker::check_reads(TrackedVolume& volume) {
     if (!execute_request(volume, {Operation::kRead, volume.layout.get_window(index)})) return false;
   }
   return true;
+}
+
+bool ProgressChecker::check_moves() {
+  const Duration start_time = context_.loop.get_elapsed_time();
+  const auto is_moving = [&](TrackedVolume& volume) {
+    const controller::VolumeRecord& record = cluster_.get_record(volume);
+    if (!record.has_destination() || !record.interim_allocation) return record.has_destination();
+    // An increase waits for a crashed holder's successor.
+    if (record.lease.holder_kind == controller::HolderKind::kClient) find_or_attach_holder(volume);
+    return context_.loop.get_elapsed_time() - start_time < kShortageDurationMin ||
+           !lacks_capacity(cluster_.get_control_plane().get_logic_context(), record) ||
+           !has_unsuitable_destination(record);
+  };
+  return cluster_.expect_progress("every move finishes or is cancelled", [&] {
+    return std::ranges::none_of(cluster_.get_volumes(), is_moving);
+  });
 }
 
 bool ProgressChecker::check_redundancy() {
@@ -98,6 +128,17 @@ bool ProgressChecker::has_reported_state(TrackedVolume& volume) {
   if (record.lease.holder_kind == controller::HolderKind::kNone) return true;
   const controller::Context logic = cluster_.get_control_plane().get_logic_context();
   return !controller::has_repair_work(logic, record) && find_or_attach_holder(volume) != nullptr;
+}
+
+bool ProgressChecker::has_unsuitable_destination(const controller::VolumeRecord& record) const {
+  const controller::Context logic = cluster_.get_control_plane().get_logic_context();
+  const auto is_unsuitable = [&](const controller::Member& member) {
+    return member.destination && get_urgency(logic, logic.state.get_store(*member.destination)) !=
+                                     controller::Urgency::kNone;
+  };
+  return std::ranges::any_of(record.stripes, [&](const controller::StripeRecord& stripe) {
+    return std::ranges::any_of(stripe.members, is_unsuitable);
+  });
 }
 
 bool ProgressChecker::is_idle() const {

@@ -19,6 +19,8 @@ class ProgressChecker {
   bool check_service();
   // All registers of `volume` can be read.
   bool check_reads(TrackedVolume& volume);
+  // Every move finishes or is cancelled, unless the cluster has lost the capacity for it.
+  bool check_moves();
   // Every stripe returns to three intact members on active nodes, with
   // identical replicas and an empty witness.
   bool check_redundancy();
@@ -29,6 +31,8 @@ class ProgressChecker {
   // Repeats the request until it succeeds.
   bool execute_request(TrackedVolume& volume, const RequestSpecification& request);
   bool has_reported_state(TrackedVolume& volume);
+  // Returns whether a destination's store is lost or draining.
+  bool has_unsuitable_destination(const controller::VolumeRecord& record) const;
   bool is_idle() const;
   bool is_redundant(const TrackedVolume& volume) const;
   bool is_member_settled(const controller::Member& member, bool is_witness) const;

@@ -96,8 +96,18 @@ class Run {
 
   bool check_redundancy() {
     check_bookings(cluster_);
-    if (!fault_injector_.release_high_reservations()) return false;
+    if (!release_high_reservations()) return false;
     return progress_checker_.check_redundancy() && snapshot_workload_.check_redundancy();
+  }
+
+  // A drain may wait for their capacity, but a move must not wait for such a drain.
+  bool release_high_reservations() {
+    const auto is_high = std::bind_front(&FaultInjector::has_high_reservation, &fault_injector_);
+    if (std::ranges::any_of(cluster_.get_volumes(), is_high) && !progress_checker_.check_moves())
+      return false;
+    for (const TrackedVolume& volume : cluster_.get_volumes())
+      if (is_high(volume)) cluster_.update_volume(volume, {.reservation_iops = 0});
+    return true;
   }
 
   void add_space() {
