@@ -13,12 +13,18 @@ reading, and from a test that blocks a heartbeat.
 `node_timeout`, the time since its arrival is a gap in the observation, and counts towards no timeout. The status then says
 that the controller is too slow, instead of calling the node down.
 
+That left a heartbeat that is stuck in its TLS handshake, as in `bench/fleet` on a starved machine. The server cannot know
+whose handshake it is, so all count. Their whole duration must not count, because then one slow client would stop the
+detection of failures. For each handshake, a token passes the handshake threads' queue three times instead, as the
+handshake's steps do, and the backlog follows that token.
+
 Restarting the observation, as after an outage of etcd, was rejected. An overload every few minutes would then keep a dead
 node from ever reaching `replacement_timeout`.
 
-**Cost.** A node that fails during an overload is counted down, and replaced, later by the length of that overload.
+**Cost.** A node that fails during an overload is counted down, and replaced, later by the length of that overload. A client
+without a token can cause that overload, with enough handshakes. Before, it made live nodes count as down.
 
-**What remains.** A controller cannot see a heartbeat that is stuck before its request is read, such as in a TLS handshake, or in
-another controller. The benchmarks were not run again.
+**What remains.** A controller cannot see a heartbeat that is stuck in the network, or in another controller. The benchmarks were not run again.
 
-**Tests.** `HeartbeatBacklogTest` and `ObservationGapsTest`.
+**Tests.** `HeartbeatBacklogTest`, `ObservationGapsTest` and
+`ServerTest.HandshakeDelayIsTrackedWhileThreadsAreBusyButNotWhileAClientIsSlow`.

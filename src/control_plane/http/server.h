@@ -51,6 +51,9 @@ struct ServerOptions {
       };
   // Returns the context for a new connection. Unset for plaintext.
   std::function<std::shared_ptr<const security::TlsContext>()> get_tls_context;
+  // For each TLS handshake, the server keeps the result for as long as the handshake's steps would
+  // wait for a thread if its client answered at once.
+  std::function<std::shared_ptr<void>()> track_handshake_delay = [] { return nullptr; };
 
   std::string thread_name = "keel-http";
   std::vector<unsigned> cpus;  // The CPUs of the I/O thread. If empty, it inherits the caller's.

@@ -23,6 +23,17 @@ using ParseError = beast::http::error;
 // before it reads the reason.
 constexpr std::size_t kDiscardedBytesMax = std::size_t{64} << 20;
 
+// A handshake waits for a thread to read, to write, and to read again.
+constexpr int kHandshakeStepCount = 3;
+
+// Keeps `token` until it has passed the queue of `threads` step_count times.
+void post_token(asio::thread_pool& threads, std::shared_ptr<void> token, int step_count) {
+  if (step_count == 0) return;
+  asio::post(threads, [&threads, token = std::move(token), step_count]() mutable {
+    post_token(threads, std::move(token), step_count - 1);
+  });
+}
+
 // A socket with or without TLS. As one type, it instantiates each of Beast's operations once.
 struct Stream {
   using executor_type = Socket::executor_type;
@@ -151,6 +162,8 @@ void Connection::start_tls() {
   SSL_CTX_up_ref(shared_context->get());
   asio::ssl::context context{shared_context->get()};
   is_handshaking_ = true;
+  post_token(server_.handshake_threads, server_.options.track_handshake_delay(),
+             kHandshakeStepCount);
   auto on_handshake = [self = shared_from_this(),
                        work = asio::make_work_guard(server_.io_context)](ErrorCode error) mutable {
     asio::post(work.get_executor(), [self = std::move(self), error] {

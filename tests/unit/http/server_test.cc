@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <future>
+#include <latch>
 
 #include "control_plane/http/client_connection.h"
 #include "support/error_matchers.h"
@@ -233,6 +234,59 @@ TEST_F(ServerTest, TlsServerAnswersAProbe) {
   enable_tls("127.0.0.1");
   start_server();
   EXPECT_TRUE(ClientConnection{client_options}.probe_server());
+}
+
+TEST_F(ServerTest, HandshakeDelayIsTrackedWhileThreadsAreBusyButNotWhileAClientIsSlow) {
+  enable_tls("127.0.0.1");
+  // Every handshake occupies its thread until `release`.
+  struct Blocker {
+    std::atomic<int> blocked_count = 0;
+    std::latch release{1};
+  } blocker;
+  options.server.get_tls_context = [&, get_context = options.server.get_tls_context] {
+    auto context = get_context();
+    SSL_CTX_set_cert_cb(
+        context->get(),
+        [](SSL*, void* argument) {
+          auto& blocker = *static_cast<Blocker*>(argument);
+          ++blocker.blocked_count;
+          blocker.release.wait();
+          return 1;
+        },
+        &blocker);
+    return context;
+  };
+  std::atomic<int> started_count = 0;
+  std::atomic<int> waiting_count = 0;
+  options.server.track_handshake_delay = [&] {
+    ++waiting_count;
+    ++started_count;
+    return std::shared_ptr<void>{nullptr, [&](void*) { --waiting_count; }};
+  };
+  const auto wait_until = [](const auto& condition) {
+    const TimePoint deadline = BootClock::now() + 60s;
+    while (!condition() && BootClock::now() < deadline) std::this_thread::sleep_for(1ms);
+    return condition();
+  };
+  RawClient slow_client{start_server()};
+  slow_client.send_text("\x16");
+  EXPECT_TRUE(wait_until([&] { return started_count == 1 && waiting_count == 0; }));
+  {
+    constexpr int kThreadCount = 4;
+    std::vector<std::jthread> clients;
+    for (int count = 1; count <= kThreadCount; ++count) {
+      clients.emplace_back([&] { ClientConnection{client_options}.send_request({"GET", "/"}); });
+      EXPECT_TRUE(wait_until([&] { return blocker.blocked_count == count; }));
+    }
+    RawClient delayed_client{client_options.port};
+    delayed_client.send_text("\x16");
+    EXPECT_TRUE(wait_until([&] { return started_count == kThreadCount + 2; }));
+    std::this_thread::sleep_for(50ms);
+    EXPECT_GT(waiting_count, 0);
+    blocker.release.count_down();
+  }
+  EXPECT_TRUE(wait_until([&] { return waiting_count == 0; }));
+  server.reset();
 }
 
 TEST_F(ServerTest, ExchangeOutlivesItsServer) {

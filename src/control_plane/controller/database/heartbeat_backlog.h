@@ -11,8 +11,9 @@
 
 namespace keel::controller {
 
-// The nodes' heartbeats that wait for a thread or for their commit. A delay there is this
-// controller's, and says nothing about any node. Thread-safe.
+// The nodes' heartbeats that wait for a thread or for their commit, and the TLS handshakes that
+// wait for a thread. A delay there is this controller's, and says nothing about any node.
+// Thread-safe.
 class HeartbeatBacklog {
  public:
   explicit HeartbeatBacklog(Duration delay_max) : delay_max_(delay_max) {}

@@ -130,6 +130,8 @@ class HttpServer::Dispatcher {
         std::vector{options_.certificate_file, options_.key_file},
         std::bind_front(http::load_tls_context, options_.certificate_file, options_.key_file));
     server_options.get_tls_context = [this] { return tls_context_->get_value(); };
+    // Any handshake may be that of a heartbeat.
+    server_options.track_handshake_delay = options_.track_heartbeat;
     return server_options;
   }
 

@@ -25,7 +25,8 @@ struct HttpServerOptions {
   std::filesystem::path key_file;
   // Precedes a request's audit line and its response. Returns AuditEvent::effect_revision.
   std::function<Revision()> wait_for_effects = [] { return Revision{}; };
-  // The server keeps the result while a node's heartbeat waits for a thread or is in its route.
+  // The server keeps the result while a node's heartbeat waits for a thread or is in its route,
+  // and while a TLS handshake waits for a thread.
   std::function<std::shared_ptr<void>()> track_heartbeat = [] { return nullptr; };
   std::function<std::string()> get_database_id = [] { return std::string{}; };
 };
