@@ -21,8 +21,13 @@ of clients each arrives alone, and takes [13 to 15 µs](lone-requests.md).
 
 ## Fix
 
-The bound is 72,000, with which four cores admit 89,600 IOPS: the highest level of the table without a miss. The
+The first bound was 72,000, with which four cores admit 89,600 IOPS: the highest level of the table without a miss. The
 scheduler's cost model is unchanged, so the capacity above the reservations is still shared by weight.
+
+Then [a second member began to confirm every read](bug-paused-machines-read-old-data.md), and the script failed in three
+of three runs on steady CPUs. With all nodes up the p99 stayed below half of the budget. With a node down it was 0.3 to
+3.2 budgets. At 30% reads, a request now reaches 2 shards instead of 1.7, so each of the three cores got 56,000 a second
+instead of 47,600. The bound is now 60,000, which sells 74,700 IOPS and restores that rate.
 
 A bound that follows the number of connections was considered. Admission precedes the attach, so it cannot know them.
 
@@ -31,8 +36,8 @@ so it stays idle if all are overbooked.
 
 ## Cost
 
-A core sells 22,400 reserved IOPS instead of 49,800. One volume's reservation must fit one shard, so its maximum falls
-likewise. Recovery gets a percentage of the capacity, so by default it copies at most 70 MiB/s a shard instead of 156.
+A core sells 18,700 reserved IOPS instead of 49,800. One volume's reservation must fit one shard, so its maximum falls
+likewise. Recovery gets a percentage of the capacity, so by default it copies at most 59 MiB/s a shard instead of 156.
 The benchmarks keep their loads with `capacity_iops_min = 160000`.
 
 ## Tests

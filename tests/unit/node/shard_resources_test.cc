@@ -77,7 +77,7 @@ TEST_F(ShardResourcesTest, FlashIsSoldAtAQuarterOfItsPeakWriteRate) {
 
 TEST_F(ShardResourcesTest, OnlyAConfiguredCapacityExceedsTheLimitOfACore) {
   node_.media = MediaKind::kRam;
-  EXPECT_LE(get_resources().capacity_iops, 72'000);
+  EXPECT_LE(get_resources().capacity_iops, 60'000);
   node_.capacity_iops = 300'000;
   EXPECT_EQ(get_resources().capacity_iops, 300'000);
 }
