@@ -44,9 +44,13 @@ class PostgresServer:
     @contextlib.contextmanager
     def run_server(self, stop_mode: str = "fast") -> Iterator[None]:
         """`stop_mode` is that of pg_ctl. After "immediate", the next start is a crash recovery."""
-        self.run_program(
-            "pg_ctl", "start", "--timeout=600", f"--log={self.mount_point}/log", "--options",
-            f"-c listen_addresses= -c unix_socket_permissions=0700 -k {self.mount_point}")
+        log_path = self.mount_point / "log"
+        try:
+            self.run_program(
+                "pg_ctl", "start", "--timeout=600", f"--log={log_path}", "--options",
+                f"-c listen_addresses= -c unix_socket_permissions=0700 -k {self.mount_point}")
+        except subprocess.CalledProcessError:
+            sys.exit(f"PostgreSQL did not start:\n{log_path.read_text(errors='replace')}")
         try:
             yield
         finally:
