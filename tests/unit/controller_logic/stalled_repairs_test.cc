@@ -174,6 +174,29 @@ TEST_F(StalledRepairsTest, DrainWithoutATargetLetsAPendingResizeFinish) {
       [&] { return get_status().is_healthy && !state.get_volume("a").interim_allocation; });
 }
 
+// The first replica loses its destination, and only the second one's can take it.
+TEST_F(StalledRepairsTest, PendingResizeGetsOtherMovesIfItsDestinationDrains) {
+  add_nodes(5);
+  create_small_volume("a");
+  const auto get_capacity_bytes = [&](std::uint32_t slot) -> std::uint64_t& {
+    return nodes[get_node_index(get_stripe().members[slot].store_id)].stores[0].capacity_bytes;
+  };
+  const std::uint64_t capacity_bytes = std::exchange(get_capacity_bytes(0), 100 * kGiB);
+  get_capacity_bytes(1) = 100 * kGiB;
+  advance_time(1s);
+  execute_plan([&](const Context& context) {
+    return plan_update(context, {.name = "a", .size_bytes = 600 * kGiB, .request_id = "resize"});
+  });
+  set_node_state(get_node_index(get_stripe().members[0].destination.value()),
+                 api::NodeState::kDraining);
+  run_planner(10s);
+  EXPECT_TRUE(state.get_volume("a").interim_allocation);
+  get_capacity_bytes(1) = capacity_bytes;
+  repair_until([&] { return !state.get_volume("a").interim_allocation; });
+  EXPECT_EQ(state.get_volume("a").get_granted_allocation().size_bytes, 600 * kGiB);
+  expect_bookings_within_capacity();
+}
+
 TEST_F(StalledRepairsTest, VolumeThatChangesConstantlyDoesNotFailTheRepairsOfOthers) {
   add_nodes(3);
   create_small_volume("a");

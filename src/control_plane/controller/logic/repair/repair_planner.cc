@@ -3,6 +3,7 @@
 #include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/leases/leases.h"
 #include "control_plane/controller/logic/monitoring/status.h"
+#include "control_plane/controller/logic/repair/pending_increases.h"
 #include "control_plane/controller/logic/repair/replacement.h"
 #include "control_plane/controller/logic/restore/restore.h"
 #include "control_plane/controller/logic/volumes/snapshots.h"
@@ -270,6 +271,7 @@ void RepairPlanner::plan_candidates(const Context& context, Transaction& transac
   std::vector<VolumeId> volume_ids(std::min(unvisited_volume_ids_.size(), kVisitedVolumeCountMax));
   std::copy_n(unvisited_volume_ids_.begin(), volume_ids.size(), volume_ids.begin());
   sort_by_priority(context, volume_ids);
+  std::vector<const VolumeRecord*> waiting_increases;
   for (const VolumeId volume_id : volume_ids) {
     if (transaction.size() == kTransactionVolumeCountMax) break;
     unvisited_volume_ids_.erase(volume_id);
@@ -281,7 +283,15 @@ void RepairPlanner::plan_candidates(const Context& context, Transaction& transac
       transaction.push_back(context.state.make_write(std::move(*changed)));
     } else if (awaits_candidate(context, *volume)) {
       stalls_.record_candidate_wait(context, volume_id);
+      if (has_waiting_increase(*volume)) waiting_increases.push_back(volume);
     }
+  }
+  if (transaction.empty() && !waiting_increases.empty()) {
+    const VolumeRecord& volume =
+        *waiting_increases[readmission_count_++ % waiting_increases.size()];
+    if (auto changed =
+            readmit_increase(context, volume, stalls_.get_candidate_stalls(volume.volume_id)))
+      transaction.push_back(context.state.make_write(std::move(*changed)));
   }
   if (!transaction.empty()) transaction.push_back(context.state.make_admission_write());
 }

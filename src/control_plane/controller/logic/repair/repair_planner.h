@@ -77,6 +77,7 @@ class RepairPlanner {
   std::set<VolumeId> unvisited_volume_ids_;
   std::size_t pass_volume_count_ = 0;
   StallTracker stalls_;
+  std::size_t readmission_count_ = 0;  // A plan admits one waiting increase again, in turn.
   std::map<std::string, Revision> expected_revisions_;  // Of the last transaction, by key.
   bool has_conflict_ = false;
   Rebalancer rebalancer_;

@@ -1,0 +1,33 @@
+# A pending increase waited for moves that it no longer needed
+
+Found by the simulator, in 2 of 200,000 seeds (5140225 and 5144902 at commit 7fece3dc).
+
+**Symptom.** A resize or a higher reservation was accepted, and had to move both replicas of a stripe. One destination was
+then drained or wiped. The increase stayed pending without limit, although a cancellation and the same request finished it.
+
+**Cause.** The planner looked for another destination for that one member, and kept the other moves. The only store with
+room was booked for the other replica, whose own store had room again by then.
+
+**Fix.** If an increase has no move that can start, the planner admits it again, as the request did (`readmit_increase`).
+It keeps the result if that needs no move or starts one. A plan tries one such volume, in turn. An increase that admission
+would now refuse stays pending, and the status names the missing capacity.
+
+A first test moved only one replica, and passed without the fix: a replacement may choose the member's own store.
+
+**Cost.** At most one more admission in each plan.
+
+**Test.** `StalledRepairsTest.PendingResizeGetsOtherMovesIfItsDestinationDrains`.
+
+## The other seeds of that run
+
+Five failed because the simulator expected too much.
+
+| Seeds | Wrong expectation | Now |
+|---|---|---|
+| 5024202, 5082773 | An increase moves its members while its holder is dead. It suspends no holder, and waits for the next | The checker attaches a successor |
+| 5031989, 5154632 | The last resize succeeds. A pending increase had refused it, and the checker read beyond the end | The scenario cancels that increase first |
+| 5190877 | A destination is not fenced, although its machine was paused for 32 s while the source waited | The application does not move to a paused machine |
+
+The checker also accepts an increase that has waited for 100 s, has lost a destination, and that admission would refuse.
+
+Seed 5060614 is the standby that a restore without logs fences.

@@ -1,0 +1,40 @@
+#include "control_plane/controller/logic/repair/pending_increases.h"
+
+#include <absl/algorithm/container.h>
+
+#include "keel/status.h"
+
+namespace keel::controller {
+namespace {
+
+bool has_candidate(const VolumeRecord& volume) {
+  return absl::c_any_of(volume.stripes,
+                        [](const StripeRecord& stripe) { return stripe.candidate.has_value(); });
+}
+
+}  // namespace
+
+bool has_waiting_increase(const VolumeRecord& volume) {
+  return volume.interim_allocation && volume.has_destination() && !has_candidate(volume);
+}
+
+std::optional<VolumeRecord> readmit_increase(const Context& context, const VolumeRecord& volume,
+                                             const CandidateStalls& stalls) {
+  VolumeRecord readmitted = volume;
+  cancel_moves(context, readmitted);
+  Placer placer(context);
+  try {
+    placer.refit_volume(volume, readmitted);
+  } catch (const Error&) {
+    return std::nullopt;  // The status names the missing capacity.
+  }
+  if (!readmitted.has_destination()) {
+    readmitted.interim_allocation.reset();
+    readmitted.reissue_grants();
+    return readmitted;
+  }
+  std::optional<VolumeRecord> started = update_candidates(context, readmitted, placer, stalls);
+  return started && has_candidate(*started) ? started : std::nullopt;
+}
+
+}  // namespace keel::controller
