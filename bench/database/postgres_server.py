@@ -56,6 +56,12 @@ class PostgresServer:
         finally:
             self.run_program("pg_ctl", "stop", "--timeout=600", f"--mode={stop_mode}")
 
+    def remove_lock_files(self) -> None:
+        """A copy of a running server has them. They refuse a start while their process ID exists,
+        also as a zombie."""
+        (self.mount_point / "data/postmaster.pid").unlink(missing_ok=True)
+        (self.mount_point / ".s.PGSQL.5432.lock").unlink(missing_ok=True)
+
     def check_database(self, transaction_count_min: int, transaction_count_max: int) -> int:
         """Recovers a stopped database, exits unless it is intact, and returns its transactions."""
         with self.run_server():
