@@ -373,6 +373,23 @@ TEST_F(RestoreTest, VolumeWithoutMembersIsEmptyOnlyIfNoStoreCanHaveDeletedThem) 
   EXPECT_THAT(list_member_nodes(), testing::SizeIs(3));
 }
 
+// Each store's member list is newer than the backup, but older than the rollback.
+TEST_F(RestoreTest, LoggedRollbackKeepsTheMembersThatNoStoreHasCreated) {
+  const Revision list_revision = state.get_revision();
+  VolumeRecord volume = state.get_volume("a");
+  volume.lineage = LineageRecord{volume.volume_id, "request"};
+  volume.volume_id = get_successor(volume.volume_id);
+  for (Member& member : volume.stripes[0].members)
+    member.member_id = get_successor(member.member_id);
+  ASSERT_TRUE(commit_transaction({state.make_write(volume)}));
+  copy_effect_log();
+  restore_backup();
+  for (api::Heartbeat& node : nodes) node.stores[0].reconciled_revision = list_revision;
+  finish_restore();
+  ASSERT_EQ(state.get_volume("a").volume_id, volume.volume_id);
+  EXPECT_THAT(list_member_nodes(), testing::SizeIs(3));
+}
+
 TEST_F(RestoreTest, StoreGetsNoListBeforeItsInventoryAndKeepsItsOrphans) {
   restore_backup();
   add_member(4, kReplica, 1, 10);
