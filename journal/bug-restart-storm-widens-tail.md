@@ -58,3 +58,15 @@ Random schedules rarely have two unanswered forwards, so 4,000 seeds also ran wi
 3 of 2,000 failed when the replay omitted a write.
 
 **Cost.** 16 bytes in each `accept`.
+
+## On a cluster
+
+The clients' write p99 in ms, on a quiet machine. The premium neighbors' figures of these runs were not recorded.
+
+| | At the kill | Around the rejoin | Longest request |
+|---|---|---|---|
+| Before, one run | 22.5 | 2.0 | 43 |
+| After, two runs | 12.8; 25.7 | 0.7; 1.5 | 39; 72 |
+
+The 22.5 ms are the two allowances and the stall timeout. Counting the allowance once would halve that. It was not tried, because only many quiet
+runs could show that the storms of pings do not return.

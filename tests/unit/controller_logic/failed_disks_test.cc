@@ -86,6 +86,22 @@ TEST_F(FailedDiskTest, OnlyTheFirstReturnOfAFailedStoreCancelsItsRebuild) {
   repair_until([&] { return get_stripe().members[0].member_id == candidate_id; });
 }
 
+TEST_F(FailedDiskTest, FailedStoreGetsNoMembersUntilItsNodeRestarts) {
+  const StoreEntry& store = state.get_store(nodes[node_index_].stores[0].store_id);
+  close_store();
+  repair_until([&] { return get_stripe().members[0].store_id != store.get_id(); });
+  open_store(closed_store_);
+  advance_time(1min);
+  for (int index = 0; index < 30; ++index) create_small_volume(std::to_string(index));
+  ASSERT_EQ(store.count_members(), 0);
+  policy.is_rebalancing = true;
+  run_planner(policy.rebalance_delay + 30s);
+  ASSERT_EQ(store.count_members(), 0);
+  restart_node(node_index_);
+  run_planner(policy.rebalance_delay + 30s);
+  EXPECT_GT(store.count_members(), 0);
+}
+
 TEST_F(FailedDiskTest, SlowOpeningAfterARestartIsNoRepeatedFailure) {
   for (int count = 0; count < 3; ++count) {
     ++nodes[node_index_].instance_id;

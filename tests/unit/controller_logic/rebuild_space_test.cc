@@ -1,5 +1,6 @@
 // A node fails in a cluster whose space is fully booked.
 
+#include "control_plane/controller/logic/restore/volume_verification.h"
 #include "unit/controller_logic/planner_fixture.h"
 
 namespace keel::controller {
@@ -73,6 +74,34 @@ TEST_F(RebuildSpaceTest, ConcurrentCopiesFitTheFreeSpaceTogether) {
   remove_first_node();
   run_planner(1s);
   EXPECT_EQ(get_store(3).incoming_rebuild_count, 2);
+}
+
+// The volume's snapshots were deleted after the last heartbeat of its metered replica.
+TEST_F(RebuildSpaceTest, CopyNeedsNoMoreSpaceThanTheReplicaHasBooked) {
+  add_nodes(3);
+  VolumeRecord volume = create_small_volume("a");
+  volume.stripes[0].allocated_bytes = 6 * kGiB;
+  ASSERT_TRUE(commit_transaction({state.make_write(std::move(volume))}));
+  add_nodes(1);
+  nodes[3].stores[0].used_bytes = nodes[3].stores[0].capacity_bytes - 5 * kGiB;
+  send_new_report(3);
+  set_node_state(get_node_index(get_stripe().members[0].store_id), api::NodeState::kDraining);
+  run_planner(1s);
+  EXPECT_TRUE(get_stripe().candidate);
+}
+
+TEST_F(RebuildSpaceTest, ResizeIgnoresAMissingMember) {
+  add_nodes(3);
+  VolumeRecord volume = create_small_volume("a");
+  volume.stripes[0].members[0].store_id = kMissingStoreId;
+  volume.stripes[0].members[0].is_lost = true;
+  silent_nodes = {get_node_index(get_stripe().members[0].store_id)};
+  ASSERT_TRUE(commit_transaction({state.make_write(volume)}));
+  advance_time(policy.node_timeout + 1s);
+  VolumeRecord resized = state.get_volume("a");
+  resized.size_bytes *= 2;
+  const Context context = get_context();
+  EXPECT_NO_THROW(Placer{context}.refit_volume(state.get_volume("a"), resized));
 }
 
 TEST_F(RebuildSpaceTest, SilentDrainingNodeOverbooksOnlyAfterTheReplacementTimeout) {

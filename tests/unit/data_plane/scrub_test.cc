@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/world/map_pages.h"
+#include "support/known_issue.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -122,6 +123,41 @@ TEST_P(CorruptMapPageTest, WithoutAnotherCopyOnlyItsBlocksFailUntilTheyAreOverwr
 }
 
 INSTANTIATE_TEST_SUITE_P(, CorruptMapPageTest, testing::Range<std::size_t>(0, kMapPageCount));
+
+// The parameter is the number of snapshots that share the blocks.
+class MapRepairSpaceTest : public testing::TestWithParam<int> {};
+
+TEST_P(MapRepairSpaceTest, RepairOfARootPageUsesNoFurtherSpace) {
+  constexpr std::uint64_t kSizeBytes = 8 * kMiB;
+  TestCluster cluster;
+  wire::Lease lease = TestCluster::make_lease(1);
+  TestClient client{cluster, lease};
+  client.run(Operation::kWrite, 0, kSizeBytes, 1);
+  for (int count = 0; count < GetParam(); ++count) {
+    wire::StripeGrant& grant = lease.stripes.front();
+    grant.last_snapshot_id = get_successor(grant.last_snapshot_id);
+    grant.is_snapshot_pending = true;
+    client.get_volume().update_grants(lease.stripes);
+    cluster.loop.run_for(1s);
+  }
+  cluster.loop.run_for(40s);
+  const auto get_free_block_count = [&] {
+    return cluster.get_node(0).store->get_usage().free_block_count;
+  };
+  const std::uint64_t initial_block_count = get_free_block_count();
+  cluster.kill_node(0);
+  cluster.images[0].flip_bit(simulation::list_map_pages(cluster.images[0]).back(), 70);
+  cluster.start_node(0);
+  const auto is_reported = [&] { return reports_corrupt_member(*cluster.get_node(0).shard); };
+  ASSERT_TRUE(cluster.loop.run_until(is_reported, kScrubInterval));
+  client.run(Operation::kWrite, 900 * kMiB, kBlockBytes, 2);
+  ASSERT_TRUE(cluster.loop.run_until(std::not_fn(is_reported), 60s));
+  cluster.loop.run_for(40s);
+  test::expect_known_issue(
+      [&] { EXPECT_LE(initial_block_count - get_free_block_count(), kMiB / kBlockBytes); });
+}
+
+INSTANTIATE_TEST_SUITE_P(, MapRepairSpaceTest, testing::Values(0, 3));
 
 TEST(ScrubTest, RateFollowsTheAmountOfData) {
   for (const std::uint64_t size_bytes : {2 * kMiB, 32 * kMiB}) {

@@ -43,7 +43,8 @@ const StoreEntry* MoveBatch::move_member(const StoreEntry& source, MemberId memb
   const StoreEntry* destination = placer_.plan_move(
       moved_volume, key.stripe_index, key.slot,
       [&](const StoreEntry& store) {
-        return is_eligible(store) && !is_full(store) && !store.record.heartbeat.has_slow_device &&
+        return is_eligible(store) && !is_full(store) && store.failure_count == 0 &&
+               !store.record.heartbeat.has_slow_device &&
                placer_.is_failover_admitted(volume, stripe, key.slot, store, may_exceed_iops);
       },
       may_exceed_iops);

@@ -96,8 +96,8 @@ struct Placer::Search {
     return std::count(excluded_domains.begin(), excluded_domains.end(), store.domain_id) > 0;
   }
 
-  // Lower is better: avoid a slow device, spread the volume, then balance the load, then the member
-  // counts.
+  // Lower is better: avoid a failed or slow device, spread the volume, then balance the load, then
+  // the member counts.
   auto get_rank(const Target& target, const Policy& policy) const {
     const Booking& booking = target.get_booking();
     const api::StoreHeartbeat& capacity = target.store->record.heartbeat;
@@ -110,8 +110,11 @@ struct Placer::Search {
          {bytes, demand.is_witness ? demand.failover_bytes : demand.bytes,
           capacity.capacity_bytes * policy.space_overcommit}});
     return std::tuple{
-        capacity.has_slow_device, std::ranges::count(member_stores, target.store),
-        std::ranges::count(member_domains, target.store->domain_id), cost,
+        target.store->failure_count > 0,
+        capacity.has_slow_device,
+        std::ranges::count(member_stores, target.store),
+        std::ranges::count(member_domains, target.store->domain_id),
+        cost,
         demand.is_witness ? booking.get_witness_count() : booking.get_replica_bytes()};
   }
 };
@@ -228,7 +231,8 @@ void Placer::refit_volume(const VolumeRecord& previous, VolumeRecord& volume) {
 
 void Placer::move_excess_members(VolumeRecord& volume) {
   const auto is_exceeded = [&](const Target& target) {
-    return exceeds_iops(target) || exceeds_bytes(target);
+    // A member of a lost store is replaced anyway.
+    return target.store->is_current && (exceeds_iops(target) || exceeds_bytes(target));
   };
   // Replicas go first, because a witness adds to a booking only if it is in the worst domain.
   for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {

@@ -218,7 +218,8 @@ void Rebalancer::observe_store(const Context& context, const StoreEntry& store,
   accumulate_time(history.overloaded_time, is_overloaded(store));
   accumulate_time(history.overbooked_time, is_overbooked(context, store, store.booking));
   accumulate_time(history.underused_time,
-                  !is_slow && scale.get_highest_load(store, store.booking) < kUnderusedLoad);
+                  !is_slow && store.failure_count == 0 &&
+                      scale.get_highest_load(store, store.booking) < kUnderusedLoad);
   history.is_filling |= history.underused_time == delay;
 }
 

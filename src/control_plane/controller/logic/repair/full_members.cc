@@ -23,6 +23,12 @@ std::uint64_t get_syncable_bytes(const StoreEntry& store) {
   return heartbeat.capacity_bytes - std::min(heartbeat.capacity_bytes, unusable_bytes);
 }
 
+// Nothing updates allocated_bytes while the metered replica of a detached volume is lost, but the
+// deletion of a snapshot lowers the booking.
+std::uint64_t get_replica_bytes(const VolumeRecord& volume, const StripeRecord& stripe) {
+  return std::min(stripe.allocated_bytes, get_demand(volume, stripe, /*slot=*/0).bytes);
+}
+
 }  // namespace
 
 bool is_nearly_full(const StoreEntry& store) {
@@ -40,7 +46,8 @@ bool has_space_for_copy(const ClusterState& state, const StoreEntry& store,
                         std::uint32_t running_copy_count) {
   // A lost member's own store frees its space, and any store may have the blocks that it shares.
   if (slot == wire::kWitnessSlot || store.get_id() == stripe.members[slot].store_id) return true;
-  const std::uint64_t copy_bytes = shares_blocks(state, volume) ? 0 : stripe.allocated_bytes;
+  const std::uint64_t copy_bytes =
+      shares_blocks(state, volume) ? 0 : get_replica_bytes(volume, stripe);
   return get_syncable_bytes(store) > (running_copy_count + 1) * copy_bytes;
 }
 
@@ -72,7 +79,7 @@ std::optional<StripeRecord> move_unsyncable_replica(const Context& context,
       return &member != &stripe.members[slot] &&
              context.state.get_store(member.store_id).domain_id == store.domain_id;
     };
-    return get_syncable_bytes(store) > stripe.allocated_bytes &&
+    return get_syncable_bytes(store) > get_replica_bytes(volume, stripe) &&
            (is_full || !store.record.heartbeat.has_slow_device) &&
            std::ranges::none_of(stripe.members, is_conflicting);
   };
