@@ -56,6 +56,8 @@ the open cases take a death, a delay and a successor that was started without a 
 | Rejected | Why |
 |---|---|
 | A later handshake excludes at once | Every `nbdinfo` would disconnect the guest, and earlier readers would stay unprotected |
+| A reader excludes only connections that have not written yet | A backup would disconnect a guest that is booting, or that only reads so far. It also misses the usual dead client, which has written |
+| A later connection's first write closes it while an earlier writer is active | To the agent, a dead client's backlog is such a writer. Each successor would be closed, and would meet the same rule after reconnecting |
 | The earlier writer wins | A dead client's backlog would close its successor in most failovers |
 | A TLS key update as a probe, which no proxy can answer | Not built: a client need answer only before its next data, and may be waiting for the reply |
 

@@ -6,7 +6,8 @@ Script: `resize_after_paused_restart`. Found by a model that tested migration. I
 continues, but its capacity stays the same after a resize.
 
 **Cause.** By its behavior, a stopped QEMU reconnects the socket without initializing the device again, so the new session has no back-end channel.
-That channel is the protocol's only way to announce a size, and only QEMU can create it.
+That channel is the protocol's only way to announce a size, and only QEMU can create it. Its source confirms this: in 7.2,
+`vhost_user_async_close_bh` skips the cleanup of a stopped device, and so never restores the socket's handlers. That condition is gone in 9.2. Only 7.2 was tested.
 
 **Failed attempt.** Ending such a connection once the guest runs should make QEMU initialize again. A second restart of the agent tried that: the
 guest's next read did not complete in 30 s. QEMU no longer reacts to the end of that socket, so this would turn a stale capacity into a hang.

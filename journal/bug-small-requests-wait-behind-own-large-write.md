@@ -18,3 +18,8 @@ The budget itself is not confirmed on real processes: no idle CPUs were availabl
 
 **What remains.** Through NBD, the script has a p99 of 1.14 ms. A request's header follows the whole payload of an earlier write in the same stream, so no server can
 see it sooner; only a second connection or smaller writes avoid that. `LargeWriteTest` is the expected failure.
+
+| Rejected | Why |
+|---|---|
+| Peeking beyond the payload | A Unix socket holds about 200 KiB, so the client has not yet sent the small request's header |
+| A smaller maximum request in the handshake | QEMU would split and interleave its writes, but libnbd refuses a larger request, so programs that follow the manual would fail |

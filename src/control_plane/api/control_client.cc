@@ -36,6 +36,17 @@ Error decode_error(const HttpResponse& response) {
                       response.status)};
 }
 
+// No attachment of the volume has a later epoch. The attach itself reports any refusal.
+std::optional<LeaseEpoch> find_last_epoch(ControlClient& client, const AttachRequest& request) try {
+  const VolumeInfo volume = request.expected_volume_id
+                                ? client.get_volume(*request.expected_volume_id)
+                                : client.get_volume(request.volume_name);
+  return std::max({volume.lease_epoch, volume.standby_attach_epoch.value_or(LeaseEpoch{})});
+} catch (const Error& error) {
+  if (error.get_code() == StatusCode::kUnavailable) throw;
+  return std::nullopt;
+}
+
 }  // namespace
 
 class ControlClient::Transport {
@@ -337,7 +348,19 @@ VolumeInfo ControlClient::roll_back_volume(const SnapshotName& name) {
 wire::Lease ControlClient::attach_volume(AttachRequest request) {
   validate_attachment_name(request.volume_name);
   if (!request.request_id) request.request_id = generate_request_id();
-  return transport_->post_json<wire::Lease>(kAttachPath, request);
+  if (!request.is_forced || request.expected_lease_epoch)
+    return transport_->post_json<wire::Lease>(kAttachPath, request);
+  request.attach_epoch_max = find_last_epoch(*this, request);
+  while (true) {
+    try {
+      return transport_->post_json<wire::Lease>(kAttachPath, request);
+    } catch (const Error& error) {
+      if (error.get_code() != StatusCode::kConflict) throw;
+      // Another attach may have come first. The same request_id never takes a lease twice.
+      const std::optional<LeaseEpoch> epoch = find_last_epoch(*this, request);
+      if (std::exchange(request.attach_epoch_max, epoch) == epoch) throw;
+    }
+  }
 }
 
 std::vector<LeaseUpdate> ControlClient::report_leases(const std::vector<HolderReport>& reports) {

@@ -84,7 +84,7 @@ KEEL_JSON_FIELDS(wire::LeaseReport, volume_id, lease_epoch, report_number, is_re
                  attach_epoch, is_exclusive, suspension, io_totals);
 KEEL_JSON_FIELDS(AttachRequest, volume_name, holder, is_forced, expected_lease_epoch,
                  expected_volume_id, request_id, protocol_version, is_standby,
-                 has_predecessor_exited);
+                 has_predecessor_exited, attach_epoch_max);
 KEEL_JSON_FIELDS(HolderReport, report, grants_revision, activity, claim);
 KEEL_JSON_FIELDS(NextLease, lease_epoch, is_takeover);
 KEEL_JSON_FIELDS(LeaseUpdate, volume_id, lease_epoch, is_fenced, grants, needs_claim, is_suspended,

@@ -41,6 +41,9 @@ struct AttachRequest {
   bool is_standby = false;
   // The process that got expected_lease_epoch has provably exited, so it reads no more.
   bool has_predecessor_exited = false;
+  // The attach fails if a later one than this epoch's has happened, so a request that outlives its
+  // call fences no successor. ControlClient sets it for is_forced.
+  std::optional<LeaseEpoch> attach_epoch_max;
 };
 
 struct HolderReport {

@@ -82,6 +82,12 @@ class TimedSocket {
     descriptor_ = {};
   }
 
+  // Makes the close drop the unsent output, which the kernel would retransmit for minutes.
+  void discard_output() const {
+    const linger option{.l_onoff = 1, .l_linger = 0};
+    setsockopt(descriptor_.get(), SOL_SOCKET, SO_LINGER, &option, sizeof option);
+  }
+
   void cancel_operations() {
     const std::scoped_lock lock(mutex_);
     is_cancelled_ = true;
@@ -175,6 +181,7 @@ class ClientConnection::Transport {
       socket_.set_timeout(options_.timeout + hold_time);
       read_response(parser, on_data);
     } catch (const SystemError& error) {
+      socket_.discard_output();
       throw Error(StatusCode::kUnavailable, "no complete response: " + error.code().message());
     }
     stays_open = parser.keep_alive();

@@ -63,6 +63,30 @@ TEST(ControlClientTest, FailoverRepeatsTheRequestIdAndStaysWithTheLiveController
             decode_json<AttachRequest>(live.get_requests().at(1)).request_id);
 }
 
+TEST(ForcedAttachTest, ConflictIsRepeatedWithTheSameIdOnlyWhileTheEpochChanges) {
+  const http::Response conflict{409, R"({"code": "conflict", "message": "refused"})"};
+  const auto describe_volume = [](std::uint32_t epoch) {
+    VolumeInfo volume;
+    volume.lease_epoch = LeaseEpoch{epoch};
+    return http::Response{200, encode_json(volume)};
+  };
+  const std::array responses{describe_volume(3), conflict, describe_volume(4), conflict,
+                             describe_volume(4)};
+  std::size_t response_count = 0;
+  MockController controller([&] { return responses.at(response_count++); });
+  ControlClient client({{controller.get_url()}, "token"});
+  EXPECT_ERROR(client.attach_volume({.volume_name = "a", .holder = "host", .is_forced = true}),
+               kConflict, "refused");
+
+  const std::vector<std::string> requests = controller.get_requests();
+  ASSERT_EQ(requests.size(), responses.size());
+  const auto first = decode_json<AttachRequest>(requests[1]);
+  const auto second = decode_json<AttachRequest>(requests[3]);
+  EXPECT_EQ(first.attach_epoch_max, LeaseEpoch{3});
+  EXPECT_EQ(second.attach_epoch_max, LeaseEpoch{4});
+  EXPECT_EQ(first.request_id, second.request_id);
+}
+
 TEST(ControlClientTest, SilentControllerIsSkippedWithoutTheAttemptTimeout) {
   const auto silent = test::open_loopback_listener();  // It never accepts a connection.
   const std::string silent_url = test::get_loopback_url(reactor::get_local_port(silent));

@@ -117,6 +117,18 @@ TEST_F(LeasesTest, RepeatedAttachReturnsItsLeaseButNeverTakesItBack) {
   EXPECT_ERROR(attach_volume(request), kConflict, "already ended");
 }
 
+TEST_F(LeasesTest, DelayedForcedAttachFencesNoLaterHolder) {
+  api::AttachRequest request{.volume_name = "a",
+                             .holder = "host",
+                             .is_forced = true,
+                             .attach_epoch_max = force_attach().lease_epoch};
+  const wire::Lease successor = force_attach();
+  EXPECT_ERROR(attach_volume(request), kConflict, "attach_epoch_max");
+  EXPECT_FALSE(send_report(make_clean_report(successor, 1)).is_fenced);
+  request.attach_epoch_max = successor.lease_epoch;
+  EXPECT_GT(attach_volume(request).lease_epoch, successor.lease_epoch);
+}
+
 TEST_F(LeasesTest, RestartedHolderReattachesOnlyIfTheVolumeHasNotMoved) {
   const wire::Lease first = attach_volume();
   api::AttachRequest request{"a", "host", false, first.lease_epoch, first.volume_id};

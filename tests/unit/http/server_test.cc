@@ -91,6 +91,23 @@ TEST_F(ServerTest, PipelinedAndChunkedRequestsAreAnsweredInOrder) {
   EXPECT_THAT(client.receive_text(), AllOf(HasSubstr("pingHTTP/1.1 200"), EndsWith("pong")));
 }
 
+TEST(ClientConnectionTest, RequestThatHasTimedOutIsNotDeliveredLater) {
+  const reactor::FileDescriptor listener =
+      reactor::open_tcp_listener(parse_endpoint("127.0.0.1:0"));
+  const int buffer_bytes = 4 << 10;
+  setsockopt(listener.get(), SOL_SOCKET, SO_RCVBUF, &buffer_bytes, sizeof buffer_bytes);
+  ClientConnection connection{
+      {.host = "127.0.0.1", .port = reactor::get_local_endpoint(listener).port, .timeout = 200ms}};
+  // The server's window keeps most of the body at the client, as a partition does.
+  const std::string body(64 << 10, 'x');
+  EXPECT_ERROR(connection.send_request({.method = "POST", .path = "/", .body = body}), kUnavailable,
+               "no complete response");
+
+  const reactor::FileDescriptor socket{accept(listener.get(), nullptr, nullptr)};
+  std::string input(body.size(), '\0');
+  EXPECT_LT(recv(socket.get(), input.data(), input.size(), MSG_WAITALL), std::ssize(body));
+}
+
 TEST_F(ServerTest, ClientThatExpectsContinueGetsIt) {
   RawClient client{start_server()};
   client.send_text("POST / HTTP/1.1\r\nContent-Length: 4\r\nExpect: 100-continue\r\n\r\n");

@@ -36,6 +36,13 @@ void check_attach_conditions(const VolumeRecord& volume, const api::AttachReques
   if (volume.is_predecessor()) refuse_attach(volume, "a rollback has replaced it");
   if (request.expected_volume_id && *request.expected_volume_id != volume.volume_id)
     refuse_attach(volume, "it was rolled back, or deleted and created again");
+  // The volume's lease_epoch always passes, whatever a restore has made of attach_epoch.
+  if (request.attach_epoch_max &&
+      std::min(lease.attach_epoch, lease.epoch) > *request.attach_epoch_max) {
+    refuse_attach(
+        volume, fmt::format("attach_epoch_max={}, but its latest attach has lease_epoch={}",
+                            to_integer(*request.attach_epoch_max), to_integer(lease.attach_epoch)));
+  }
   if (const std::optional<LeaseEpoch> epoch = request.expected_lease_epoch) {
     if (is_active_attachment(lease, epoch) || is_standby_attachment(lease, epoch)) return;
     if (epoch == lease.attach_epoch) refuse_attach(volume, "that attachment has ended");
