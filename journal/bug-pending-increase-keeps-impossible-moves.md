@@ -8,9 +8,12 @@ then drained or wiped. The increase stayed pending without limit, although a can
 **Cause.** The planner looked for another destination for that one member, and kept the other moves. The only store with
 room was booked for the other replica, whose own store had room again by then.
 
-**Fix.** If an increase has no move that can start, the planner admits it again, as the request did (`readmit_increase`).
-It keeps the result if that needs no move or starts one. A plan tries one such volume, in turn. An increase that admission
-would now refuse stays pending, and the status names the missing capacity.
+**Fix.** If an increase has no move that can start, the planner gives up all its moves, and plans new ones for the members
+whose stores are still overbooked (`readmit_increase`). It keeps the result if that needs no move or starts one. A plan
+tries one such volume, in turn. Otherwise the increase stays pending, and the status names the missing capacity.
+
+The first version only repeated the request's admission, and granted every waiting increase. Admission objects only to a
+booking that rises, and a member's own store is booked with the increase from the start. The test showed that.
 
 A first test moved only one replica, and passed without the fix: a replacement may choose the member's own store.
 
@@ -28,6 +31,7 @@ Five failed because the simulator expected too much.
 | 5031989, 5154632 | The last resize succeeds. A pending increase had refused it, and the checker read beyond the end | The scenario cancels that increase first |
 | 5190877 | A destination is not fenced, although its machine was paused for 32 s while the source waited | The application does not move to a paused machine |
 
-The checker also accepts an increase that has waited for 100 s, has lost a destination, and that admission would refuse.
+The checker also accepts an increase that has waited for 100 s, if a member must leave its store, has lost its
+destination, and fits no other store.
 
 Seed 5060614 is the standby that a restore without logs fences.

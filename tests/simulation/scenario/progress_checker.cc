@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control_plane/controller/logic/placement/capacity.h"
 #include "control_plane/controller/logic/repair/replacement.h"
 #include "simulation/cluster/observed_store.h"
 
@@ -13,14 +14,19 @@ constexpr int kComparisonCountMax = 15;
 // A shortage of capacity that lasts this long does not come from the faults' temporary effects.
 constexpr Duration kShortageDurationMin = 100s;
 
-// Returns whether admission would now refuse the pending increase of `record`.
-bool lacks_capacity(const controller::Context& logic, const controller::VolumeRecord& record) {
-  controller::VolumeRecord unmoved = record;
-  controller::cancel_moves(logic, unmoved);
-  try {
-    controller::Placer(logic).refit_volume(record, unmoved);
-  } catch (const Error& error) {
-    return error.get_code() == StatusCode::kInsufficientCapacity;
+// Returns whether a member must leave its store, has lost its destination, and fits no other store.
+bool lacks_destination(const controller::Context& logic, const controller::VolumeRecord& record) {
+  for (std::size_t index = 0; index < record.stripes.size(); ++index) {
+    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+      const controller::Member& member = record.stripes[index].members[slot];
+      const controller::StoreEntry& store = logic.state.get_store(member.store_id);
+      if (member.destination && is_overbooked(logic, store, store.booking) &&
+          get_urgency(logic, logic.state.get_store(*member.destination)) !=
+              controller::Urgency::kNone &&
+          !controller::Placer(logic).place_replacement(record, index, slot, /*is_urgent=*/false)) {
+        return true;
+      }
+    }
   }
   return false;
 }
@@ -61,8 +67,7 @@ bool ProgressChecker::check_moves() {
     // An increase waits for a crashed holder's successor.
     if (record.lease.holder_kind == controller::HolderKind::kClient) find_or_attach_holder(volume);
     return context_.loop.get_elapsed_time() - start_time < kShortageDurationMin ||
-           !lacks_capacity(cluster_.get_control_plane().get_logic_context(), record) ||
-           !has_unsuitable_destination(record);
+           !lacks_destination(cluster_.get_control_plane().get_logic_context(), record);
   };
   return cluster_.expect_progress("every move finishes or is cancelled", [&] {
     return std::ranges::none_of(cluster_.get_volumes(), is_moving);
@@ -128,17 +133,6 @@ bool ProgressChecker::has_reported_state(TrackedVolume& volume) {
   if (record.lease.holder_kind == controller::HolderKind::kNone) return true;
   const controller::Context logic = cluster_.get_control_plane().get_logic_context();
   return !controller::has_repair_work(logic, record) && find_or_attach_holder(volume) != nullptr;
-}
-
-bool ProgressChecker::has_unsuitable_destination(const controller::VolumeRecord& record) const {
-  const controller::Context logic = cluster_.get_control_plane().get_logic_context();
-  const auto is_unsuitable = [&](const controller::Member& member) {
-    return member.destination && get_urgency(logic, logic.state.get_store(*member.destination)) !=
-                                     controller::Urgency::kNone;
-  };
-  return std::ranges::any_of(record.stripes, [&](const controller::StripeRecord& stripe) {
-    return std::ranges::any_of(stripe.members, is_unsuitable);
-  });
 }
 
 bool ProgressChecker::is_idle() const {

@@ -31,8 +31,6 @@ class ProgressChecker {
   // Repeats the request until it succeeds.
   bool execute_request(TrackedVolume& volume, const RequestSpecification& request);
   bool has_reported_state(TrackedVolume& volume);
-  // Returns whether a destination's store is lost or draining.
-  bool has_unsuitable_destination(const controller::VolumeRecord& record) const;
   bool is_idle() const;
   bool is_redundant(const TrackedVolume& volume) const;
   bool is_member_settled(const controller::Member& member, bool is_witness) const;

@@ -35,6 +35,11 @@ double get_rebuildable_bytes(const Policy& policy, const StoreEntry& store) {
   return get_usable_bytes(store) * policy.space_overcommit;
 }
 
+bool is_overbooked(const Context& context, const StoreEntry& store, const Booking& booking) {
+  return booking.get_iops() > get_bookable_iops(context, store) ||
+         booking.get_bytes() > get_bookable_bytes(context.policy, store);
+}
+
 double get_booked_share(const Context& context, const StoreEntry& store, const Booking& booking) {
   return std::max(booking.get_iops() / std::max<double>(get_bookable_iops(context, store), 1),
                   booking.get_bytes() / std::max(get_bookable_bytes(context.policy, store), 1.0));

@@ -15,6 +15,7 @@ std::uint64_t get_bookable_iops(const Context& context, const StoreEntry& store)
 double get_bookable_bytes(const Policy& policy, const StoreEntry& store);
 // The same with the space of the store's orphans, which cannot be discarded before the rebuilds.
 double get_rebuildable_bytes(const Policy& policy, const StoreEntry& store);
+bool is_overbooked(const Context& context, const StoreEntry& store, const Booking& booking);
 // Returns the larger of the two fractions of those limits that `booking` takes.
 double get_booked_share(const Context& context, const StoreEntry& store, const Booking& booking);
 

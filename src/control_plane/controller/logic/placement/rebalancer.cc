@@ -41,11 +41,6 @@ struct SampledMember {
   FamilyKey family_key;
 };
 
-bool is_overbooked(const Context& context, const StoreEntry& store, const Booking& booking) {
-  return booking.get_iops() > get_bookable_iops(context, store) ||
-         booking.get_bytes() > get_bookable_bytes(context.policy, store);
-}
-
 // Omits the members that carry so much demand that they could overload their destination.
 std::vector<SampledMember> sample_low_demand_members(const Context& context,
                                                      const StoreEntry& store) {

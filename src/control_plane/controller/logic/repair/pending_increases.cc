@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "control_plane/controller/logic/placement/capacity.h"
 #include "keel/status.h"
 
 namespace keel::controller {
@@ -24,9 +25,21 @@ std::optional<VolumeRecord> readmit_increase(const Context& context, const Volum
   cancel_moves(context, readmitted);
   Placer placer(context);
   try {
-    placer.refit_volume(volume, readmitted);
+    placer.refit_volume(volume, readmitted);  // Frees the destinations.
   } catch (const Error&) {
-    return std::nullopt;  // The status names the missing capacity.
+    return std::nullopt;
+  }
+  for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
+    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+      const Member& member = volume.stripes[index].members[slot];
+      // A member's own store is booked with the increase too, until the member has left it.
+      const StoreEntry& store = context.state.get_store(member.store_id);
+      if (member.destination && is_overbooked(context, store, store.booking) &&
+          placer.plan_move(readmitted, index, slot, [](const StoreEntry&) { return true; }) ==
+              nullptr) {
+        return std::nullopt;  // The status names the missing capacity.
+      }
+    }
   }
   if (!readmitted.has_destination()) {
     readmitted.interim_allocation.reset();
