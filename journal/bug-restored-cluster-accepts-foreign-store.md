@@ -17,7 +17,8 @@ Accepting any store on a shard that has been offline since the restore was rejec
 gets replaced. The cluster's identifier in the store would need a new store format.
 
 **Cost.** If three nodes have lost their lists, a late disk is refused as it was in the last release, until the restore is
-repeated with it. During a restore, a foreign store is still accepted, because nodes of earlier releases have no lists.
+repeated with it. During a restore, a foreign store is still accepted, because nodes of earlier releases have no lists,
+and refusing a true one would lose its members. The expected failure is `StoreOfAnotherClusterIsRefusedDuringTheRestore`.
 
 **Tests.** `RestoreTest.StoreOfAnotherClusterIsRefusedAfterTheRestore` and
 `StoreThatIsNewerThanTheBackupIsInventoriedAfterTheRestore`.

@@ -452,6 +452,16 @@ TEST_F(RestoreTest, StoreOfAnotherClusterIsRefusedAfterTheRestore) {
   EXPECT_ERROR(send_heartbeat(4), kConflict, "did not issue");
 }
 
+// It equals a store that is newer than the backup, if the nodes that knew that one have restarted.
+TEST_F(RestoreTest, StoreOfAnotherClusterIsRefusedDuringTheRestore) {
+  keep_recorded_generations();
+  restore_backup();
+  advance_time(1s);
+  nodes[4].stores.push_back(test::make_heartbeat(5).stores[0]);
+  nodes[4].stores[1].reconciled_revision = Revision{500};
+  test::expect_known_issue([&] { EXPECT_THROW(send_heartbeat(4), Error); });
+}
+
 TEST_F(RestoreTest, QuarantinedStoreWithOrphansIsNotFormatted) {
   restore_backup();
   add_member(0, kReplica, 1, 10);
