@@ -16,6 +16,10 @@ constexpr Duration kPauseMax = 100ms;
 constexpr Duration kOwnQueueTimeMax = 20ms;
 // A drain costs at most one latency, so they are this many latencies apart.
 constexpr int kDrainIntervalFactor = 8;
+// A source whose replies have found no queue for this long shows that this shard's link has none.
+constexpr Duration kPromptTimeMin = 20ms;
+// That holds for this long after its last reply, since its next pull may wait behind slow ones.
+constexpr Duration kPromptSourceLifetime = 2s;
 // Whole pulls may fill only two thirds of the window.
 constexpr double kReservedWindowFactor = 1.5;
 
@@ -72,9 +76,25 @@ bool PullPacer::is_limited_by_network() const {
   return is_network_window_full() || get_pull_block_count_max() < kChunkBlockCount;
 }
 
-void PullPacer::record_reply(Pull& pull, transport::QueueState state) {
+bool PullPacer::compare_sources(const Endpoint& source, transport::QueueState state) {
+  const TimePoint now = timers_.get_time();
+  const bool has_prompt_source = now < prompt_reply_time_ + kPromptSourceLifetime;
+  if (has_prompt_source && source != prompt_source_)
+    return prompt_reply_time_ >= prompt_start_ + kPromptTimeMin;
+  if (!has_prompt_source) prompt_start_ = now;
+  prompt_source_ = source;
+  prompt_reply_time_ = state == transport::QueueState::kEmpty ? now : kImmediately;
+  return false;
+}
+
+void PullPacer::record_reply(Pull& pull, const Endpoint& source, transport::QueueState state) {
   if (pull.awaited_block_count_ == 0) return;
-  record_latency(pull);
+  // All sources share the window, so a slow one must neither shrink nor drain it.
+  if (!compare_sources(source, state)) {
+    record_latency(pull);
+  } else if (state != transport::QueueState::kEmpty) {
+    state = transport::QueueState::kSuspected;
+  }
   // Recovery yields sooner than volumes, whose weights a false alarm would override.
   if (state == transport::QueueState::kMeasured) state = transport::QueueState::kConfirmed;
   network_window_.record_reply(pull.awaited_block_count_, /*shard_time=*/{}, state);

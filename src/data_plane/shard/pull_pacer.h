@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "common/base/endpoint.h"
 #include "common/base/intrusive_list.h"
 #include "common/base/timer_queue.h"
 #include "data_plane/qos/rate_tag.h"
@@ -48,13 +49,15 @@ class PullPacer {
   // Whether the network's window delays or cuts pulls. It grows only then, so a pull must then also
   // measure the queue.
   bool is_limited_by_network() const;
-  // The source has answered `pull`.
-  void record_reply(Pull& pull, transport::QueueState state);
+  // `source` has answered `pull`.
+  void record_reply(Pull& pull, const Endpoint& source, transport::QueueState state);
   // Withdraws a waiting pull, or ends one that was sent. Otherwise does nothing.
   void release(Pull& pull);
 
  private:
   Duration get_reserved_latency_max() const;
+  // Returns whether another source shows that a delay of this reply is not at this shard's link.
+  bool compare_sources(const Endpoint& source, transport::QueueState state);
   void record_latency(const Pull& pull);
   std::uint32_t get_window_block_count() const;
   std::uint32_t get_pull_block_count_max() const;
@@ -71,6 +74,10 @@ class PullPacer {
   std::array<Duration, 2> base_latencies_{};
   // After this time, a reply above get_reserved_latency_max starts a drain.
   TimePoint base_latency_expiry_;
+  // The replies of this source have found no queue from prompt_start_ to prompt_reply_time_.
+  Endpoint prompt_source_;
+  TimePoint prompt_start_;
+  TimePoint prompt_reply_time_ = kImmediately;
   bool is_draining_ = false;  // No pull is sent until all are answered.
   TimePoint pause_end_;
   IntrusiveList<Pull, Pull> waiting_;

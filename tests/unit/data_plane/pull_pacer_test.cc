@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <deque>
 #include <vector>
 
 namespace keel::shard {
@@ -50,6 +51,69 @@ TEST_F(PullPacerTest, PausesAddUp) {
   enqueue_pulls();
   EXPECT_EQ(count_sent_pulls_at(49ms), 0);
   EXPECT_GT(count_sent_pulls_at(50ms), 0);
+}
+
+// A source behind a FIFO link, from which `pull_count` pulls are always waiting or in flight.
+class LinkSource {
+ public:
+  LinkSource(TimerQueue& timers, PullPacer& pacer, std::uint16_t port, Duration block_time,
+             int pull_count)
+      : timers_(timers), pacer_(pacer), block_time_(block_time) {
+    endpoint_.port = port;
+    for (; pull_count > 0; --pull_count) pacer.enqueue(pulls_.emplace_back(*this), kPullBlockCount);
+  }
+
+  std::uint64_t get_block_count() const { return block_count_; }
+
+ private:
+  static constexpr std::uint32_t kPullBlockCount = 16;
+
+  struct LinkPull final : PullPacer::Pull {
+    explicit LinkPull(LinkSource& owner) : source(owner) {}
+
+    void send_request(std::uint32_t block_count) override {
+      const TimePoint now = source.timers_.get_time();
+      has_queued = source.link_free_time_ > now + 1ms;
+      source.link_free_time_ =
+          std::max(source.link_free_time_, now) + block_count * source.block_time_;
+      source.block_count_ += block_count;
+      source.timers_.schedule(reply_timer, source.link_free_time_ + 200us);
+    }
+    bool needs_source() const override { return true; }
+    void handle_reply() {
+      using enum transport::QueueState;
+      source.pacer_.record_reply(*this, source.endpoint_, has_queued ? kMeasured : kEmpty);
+      source.pacer_.release(*this);
+      source.pacer_.enqueue(*this, kPullBlockCount);
+    }
+
+    LinkSource& source;
+    bool has_queued = false;
+    Timer reply_timer{[this] { handle_reply(); }};
+  };
+
+  TimerQueue& timers_;
+  PullPacer& pacer_;
+  const Duration block_time_;
+  Endpoint endpoint_;
+  TimePoint link_free_time_;
+  std::uint64_t block_count_ = 0;
+  std::deque<LinkPull> pulls_;
+};
+
+TEST_F(PullPacerTest, SlowSourceLeavesTheReservationToAnother) {
+  constexpr std::uint64_t kReservationIops = 3000;
+  timers.set_time(TimePoint{1s});
+  pacer.set_rate(2 * kReservationIops);
+  pacer.set_reservation(kReservationIops);
+  const LinkSource slow_source{timers, pacer, 1, /*block_time=*/2ms, /*pull_count=*/24};
+  const LinkSource healthy_source{timers, pacer, 2, /*block_time=*/4us, /*pull_count=*/8};
+  for (Duration time = 1s; time < 11s; time += 100us) {
+    timers.set_time(TimePoint{time});
+    timers.run_due_timers(100);
+  }
+  EXPECT_GE(slow_source.get_block_count() + healthy_source.get_block_count(),
+            10 * kReservationIops);
 }
 
 }  // namespace
