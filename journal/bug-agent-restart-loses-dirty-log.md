@@ -24,14 +24,13 @@ No back end can complete that memory:
 | Repeat the reads at the destination | The guest may have changed the buffer or the block since, and runs before the agent sees its rings |
 | Make the migration fail | A disconnected back end has no part in it |
 
-But the destination can notice. At a disconnection QEMU unmaps the used ring as written, so that page does migrate, and its `avail_event` is unused without
-`VIRTIO_RING_F_EVENT_IDX`. The first read under logging sets `MemoryState::kLogged` in every ring. A queue's stop, or the end of logging, clears it. A session
-that creates its inflight file and finds the mark is a destination with incomplete memory: it serves no queue until a reset, and logs why. It never asks for the
-lease, so the source's guest can resume without a loss. A bit in the ring's flags was rejected, because the specification allows only 0 and 1 there.
+**An attempt that was undone.** [A patch](experiments/stale-memory-mark.patch) let the destination notice. At a disconnection QEMU unmaps the used ring as written, so that
+page does migrate, and its `avail_event` is unused without `VIRTIO_RING_F_EVENT_IDX`. The first read under logging marked every ring there, and a queue's stop or the end of
+logging cleared the mark. A destination that found it served no queue, so the stale buffer never reached the volume, and the source could resume.
 
-**Cost.** Such a guest hangs even if QEMU happened to send all its read buffers.
+A model that tested this cancelled the migration, as the manual says, and migrated again while the source's agent was still down (`repeated_migration_is_stale`). That memory
+is complete, but only an agent can clear the mark, so the guest lost its disk until a reset. Both cases leave the destination the same rings, and every other page
+belongs to the guest. The mark thus stopped guests whose operators had followed the manual.
 
-**What remains.** The destination's guest runs with the stale buffers until somebody ends it, and can send them over its network or to another disk.
-
-**Tests.** `ReconnectedSourceTest.ConnectionThatStartsWithLoggingMarksAllMemory`, `LostDirtyLogTest`, and `test_migrated_guest.py`, whose
-`test_read_reaches_the_destination_without_a_reconnection` is the expected failure.
+**Tests.** `ReconnectedSourceTest.ConnectionThatStartsWithLoggingMarksAllMemory`, and `test_migrated_guest.py`. There
+`test_read_reaches_the_destination_without_a_reconnection` is the expected failure, and `test_migration_without_an_agent_may_follow_a_cancelled_one` fails with the patch.

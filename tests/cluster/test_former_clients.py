@@ -2,6 +2,7 @@
 
 import json
 import os
+import resource
 import subprocess
 import sys
 import time
@@ -9,7 +10,7 @@ import time
 import pytest
 
 from checked_disk import create_filled_volume
-from harness import wait_until
+from harness import KEEL_BINARY, wait_until
 
 CLIENT_SCRIPT = """
 import signal, socket, sys
@@ -190,6 +191,35 @@ def test_attach_is_refused_for_a_client_that_connected_just_before_a_crash(
     run_on_second_host("volume", "attach", "data", "--force")
     cluster.run_dev("start", "agent")
     check_attach_is_refused(cluster, client, "--force", *flags)
+
+
+def test_awaited_client_outlasts_the_descriptor_limit(cluster, start_client, run_on_second_host):
+    if b"__ubsan" in KEEL_BINARY.read_bytes():
+        pytest.skip("UndefinedBehaviorSanitizer opens a pipe to check an object's type")
+    cluster.create_volume("data", "1MiB")
+    client = start_client()
+    cluster.reconfigure_process("agent")
+    # libgcrypt aborts if it cannot open a file at its first use.
+    wait_until(lambda: cluster.list_attachments()[0]["state"] == "attached",
+               "the agent has resumed the volume")
+    process_id = cluster.get_processes()["agent"]["pid"]
+    limits = resource.prlimit(process_id, resource.RLIMIT_NOFILE)
+    resource.prlimit(process_id, resource.RLIMIT_NOFILE, (3, limits[1]))
+    time.sleep(1)  # Several scans. A shorter time could only hide a failure.
+    resource.prlimit(process_id, resource.RLIMIT_NOFILE, limits)
+    run_on_second_host("volume", "attach", "data", "--force")
+    check_attach_is_refused(cluster, client, "--force")
+
+
+def test_failed_attach_gives_no_permission(cluster, start_client):
+    cluster.create_volume("data", "1MiB")
+    client = start_client()
+    record_path, = cluster.directory.glob("agent/state/*.attachment")
+    cluster.detach_volume("data")
+    record_path.mkdir()
+    cluster.run_keel("volume", "attach", "data", "--allow-reconnect", expected_exit_code=1)
+    record_path.rmdir()
+    check_attach_is_refused(cluster, client)
 
 
 def test_failed_record_of_a_connected_client_is_repeated(cluster, start_client):

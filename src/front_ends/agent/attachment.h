@@ -25,6 +25,7 @@ class Attachment {
   VolumeId get_lineage_id() const { return record_.lineage_id; }
   void set_name(const std::string& volume_name);
   bool is_standby() const { return status_.is_standby; }
+  bool has_handed_over() const { return status_.has_handed_over; }
   // Any thread may call it.
   void raise_size(std::uint64_t size_bytes);
   // Takes the fields that depend on the lease.

@@ -311,6 +311,8 @@ void AttachmentManager::stop() {
   for (const auto& attachment : get_attachments()) {
     const VolumeLock lock(*this, attachment->get_volume_id());
     attachment->close();
+    if (attachment->has_changed() && find_attachment(attachment->get_volume_id()) == attachment)
+      try_save_record(*attachment);
   }
 }
 
@@ -402,8 +404,9 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
   }
   close_attachment(lease.volume_id);
   close_predecessors(lease);
+  std::shared_ptr<Attachment> attachment =
+      export_lease(lease, std::move(booking), is_continued && previous->has_handed_over());
   admit_former_clients(lease, options.protocol);
-  std::shared_ptr<Attachment> attachment = export_lease(lease, std::move(booking));
   for (const VolumeId deleted_id : recorded_ids) {
     if (deleted_id == lease.volume_id) continue;
     lock.emplace(*this, deleted_id);
@@ -451,12 +454,16 @@ void AttachmentManager::admit_former_clients(const wire::Lease& lease, Protocol 
 std::vector<ClientProcess> AttachmentManager::list_clients(const Attachment& attachment) const {
   std::vector<ClientProcess> processes =
       connected_clients_.list_awaited_clients(attachment.get_record());
+  const std::vector<ClientProcess> saved_processes =
+      connected_clients_.list_saved_clients(attachment.get_volume_id());
   // connection_count omits a connection that waits in the RecordingListener.
-  if (connected_clients_.has_clients(attachment.get_volume_id()) ||
-      attachment.get_info().value_or(AttachmentInfo{}).connection_count > 0) {
-    std::ranges::move(list_client_processes()[get_export_path(attachment)],
-                      std::back_inserter(processes));
-  }
+  if (saved_processes.empty() &&
+      attachment.get_info().value_or(AttachmentInfo{}).connection_count == 0)
+    return processes;
+  auto scanned_processes = list_client_processes();
+  std::ranges::copy(
+      scanned_processes ? (*scanned_processes)[get_export_path(attachment)] : saved_processes,
+      std::back_inserter(processes));
   return processes;
 }
 
@@ -466,12 +473,13 @@ std::filesystem::path AttachmentManager::get_export_path(const Attachment& attac
 }
 
 void AttachmentManager::save_connected_clients(bool is_final) {
-  const auto scan_clients = [this] {
+  const auto scan_clients = [this]() -> std::optional<ConnectedClients::ClientSet> {
     auto processes = list_client_processes();
+    if (!processes) return std::nullopt;
     ConnectedClients::ClientSet clients;
     for (const std::shared_ptr<Attachment>& attachment : get_attachments()) {
       if (attachment->get_record().is_read_only) continue;
-      for (const ClientProcess& process : processes[get_export_path(*attachment)])
+      for (const ClientProcess& process : (*processes)[get_export_path(*attachment)])
         clients.insert({attachment->get_volume_id(), process});
     }
     return clients;
@@ -508,11 +516,13 @@ bool AttachmentManager::has_current_lease(const Attachment& attachment) const {
 }
 
 std::shared_ptr<Attachment> AttachmentManager::export_lease(const wire::Lease& lease,
-                                                            CoreBooking booking) {
+                                                            CoreBooking booking,
+                                                            bool has_handed_over) {
   const VolumeName volume_name{lease.volume_name, lease.tenant};
   AttachmentRecord record = make_record(volume_name, lease, booking->get_protocol(), state_store_);
   record.core_index = booking->get_core_index();
   record.core_count = cores_.size();
+  record.has_handed_over = has_handed_over;
   std::shared_ptr<Attachment> attachment;
   try {
     state_store_.save_record(record);

@@ -75,7 +75,8 @@ class AttachmentManager {
   void record_disconnected_clients(const Attachment& attachment);
   void close_predecessors(const wire::Lease& lease);
   bool has_current_lease(const Attachment& attachment) const;
-  std::shared_ptr<Attachment> export_lease(const wire::Lease& lease, CoreBooking booking);
+  std::shared_ptr<Attachment> export_lease(const wire::Lease& lease, CoreBooking booking,
+                                           bool has_handed_over);
   std::shared_ptr<Attachment> add_attachment(const AttachmentRecord& record, CoreBooking booking);
   void remove_attachment(const Attachment& attachment);
   // Closes any attachment of the volume, whose lease must have ended, and keeps its files.

@@ -32,7 +32,8 @@ bool is_hidden(pid_t process_id) {
                              (kill(process_id, 0) == 0 || errno == EPERM));
 }
 
-// Returns nothing if the process has exited. See proc_pid_stat(5).
+// Returns nothing if the process has exited, and throws Error if its status is unreadable, as at
+// the limit of descriptors. See proc_pid_stat(5).
 std::optional<ProcessStatus> read_process_status(pid_t process_id) try {
   constexpr std::size_t kStartTimeIndex = 19;
   if (is_hidden(process_id)) return ProcessStatus{.start_time = read_boot_id()};
@@ -47,6 +48,7 @@ std::optional<ProcessStatus> read_process_status(pid_t process_id) try {
   status.start_time = fmt::format("{}:{}", fields[kStartTimeIndex], read_boot_id());
   return status;
 } catch (const Error&) {
+  if (process_id == 0 || kill(process_id, 0) == 0 || errno == EPERM) throw;
   return std::nullopt;
 }
 
@@ -72,9 +74,11 @@ std::optional<std::pair<std::string, pid_t>> find_peer(int descriptor) {
 
 }  // namespace
 
-bool ClientProcess::is_running() const {
+bool ClientProcess::is_running() const try {
   const std::optional<ProcessStatus> status = read_process_status(process_id);
   return status && status->start_time == start_time;
+} catch (const Error&) {
+  return true;
 }
 
 std::optional<ClientProcess> find_client_process(pid_t process_id) {
@@ -84,22 +88,27 @@ std::optional<ClientProcess> find_client_process(pid_t process_id) {
 
 std::vector<pid_t> list_ancestor_ids() {
   std::vector<pid_t> ids;
-  for (pid_t id = getpid(); id > 0;
-       id = read_process_status(id).value_or(ProcessStatus{}).parent_id)
-    ids.push_back(id);
+  try {
+    for (pid_t id = getpid(); id > 0;
+         id = read_process_status(id).value_or(ProcessStatus{}).parent_id)
+      ids.push_back(id);
+  } catch (const Error&) {
+    return ids;
+  }
   return ids;
 }
 
 // It only inspects descriptors, so it does no harm if another thread closes or reuses one.
-std::map<std::filesystem::path, std::vector<ClientProcess>> list_client_processes() {
-  std::map<std::filesystem::path, std::vector<ClientProcess>> processes;
-  std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", ignored)) {
+std::optional<ClientsByPath> list_client_processes() try {
+  ClientsByPath processes;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
     const auto peer = find_peer(std::stoi(entry.path().filename()));
     if (const auto process = peer ? find_client_process(peer->second) : std::nullopt)
       processes[peer->first].push_back(*process);
   }
   return processes;
+} catch (const std::exception&) {
+  return std::nullopt;
 }
 
 }  // namespace keel::agent

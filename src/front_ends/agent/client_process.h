@@ -18,17 +18,21 @@ struct ClientProcess {
 
   auto operator<=>(const ClientProcess&) const = default;
 
+  // Also true if /proc is unreadable.
   bool is_running() const;
 };
 
 // Returns nothing for a process that has exited, and for this one: it only connects as a relay for
-// TCP, whose key ends with the attachment.
+// TCP, whose key ends with the attachment. Throws Error if /proc is unreadable.
 std::optional<ClientProcess> find_client_process(pid_t process_id);
 
 // Returns the identifiers of this process and of its ancestors, up to the first hidden one.
 std::vector<pid_t> list_ancestor_ids();
 
+using ClientsByPath = std::map<std::filesystem::path, std::vector<ClientProcess>>;
+
 // Returns the other processes that are connected to this one, by the path of the Unix socket.
-std::map<std::filesystem::path, std::vector<ClientProcess>> list_client_processes();
+// Returns nothing if /proc is unreadable.
+std::optional<ClientsByPath> list_client_processes();
 
 }  // namespace keel::agent

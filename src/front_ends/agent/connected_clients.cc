@@ -6,8 +6,6 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
-#include <algorithm>
-
 #include "common/logging/log.h"
 #include "front_ends/agent/export_address.h"
 
@@ -36,7 +34,8 @@ ConnectedClients::ConnectedClients(const std::filesystem::path& state_directory)
 
 void ConnectedClients::add_client(const ConnectedClient& client) {
   const std::lock_guard lock(mutex_);
-  awaited_clients_.erase(client);
+  // All processes outside the PID namespace are equal, so this may not be the awaited one.
+  if (client.process.process_id != 0) awaited_clients_.erase(client);
   recent_clients_.insert(client);
   save_client(client);
 }
@@ -47,14 +46,17 @@ void ConnectedClients::add_awaited_client(const ConnectedClient& client) {
   save_client(client);
 }
 
-void ConnectedClients::update_clients(absl::FunctionRef<ClientSet()> scan_clients, bool is_final) {
+void ConnectedClients::update_clients(absl::FunctionRef<std::optional<ClientSet>()> scan_clients,
+                                      bool is_final) {
   const std::lock_guard scan_lock(scan_mutex_);
   if (is_final_) return;
   is_final_ = is_final;
   std::unique_lock lock(mutex_);
   recent_clients_.clear();
   lock.unlock();
-  const ClientSet clients = scan_clients();
+  const std::optional<ClientSet> scanned_clients = scan_clients();
+  if (!scanned_clients) return;
+  const ClientSet& clients = *scanned_clients;
   lock.lock();
   std::erase_if(awaited_clients_, [&](const ConnectedClient& client) {
     return clients.contains(client) || !client.process.is_running();
@@ -71,9 +73,13 @@ void ConnectedClients::update_clients(absl::FunctionRef<ClientSet()> scan_client
   for (const ConnectedClient& client : clients) save_client(client);
 }
 
-bool ConnectedClients::has_clients(VolumeId volume_id) const {
+std::vector<ClientProcess> ConnectedClients::list_saved_clients(VolumeId volume_id) const {
   const std::lock_guard lock(mutex_);
-  return std::ranges::count(saved_clients_, volume_id, &ConnectedClient::volume_id) > 0;
+  std::vector<ClientProcess> processes;
+  for (const ConnectedClient& client : saved_clients_) {
+    if (client.volume_id == volume_id) processes.push_back(client.process);
+  }
+  return processes;
 }
 
 std::vector<ClientProcess> ConnectedClients::list_awaited_clients(

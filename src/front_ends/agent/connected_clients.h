@@ -28,10 +28,10 @@ class ConnectedClients {
 
   // Call it after the accept of the client's connection.
   void add_client(const ConnectedClient& client);
-  // `scan_clients` returns all that are connected. After a call with `is_final`, later ones do
-  // nothing.
-  void update_clients(absl::FunctionRef<ClientSet()> scan_clients, bool is_final);
-  bool has_clients(VolumeId volume_id) const;
+  // `scan_clients` returns all that are connected, or nothing if it fails. After a call with
+  // `is_final`, later ones do nothing.
+  void update_clients(absl::FunctionRef<std::optional<ClientSet>()> scan_clients, bool is_final);
+  std::vector<ClientProcess> list_saved_clients(VolumeId volume_id) const;
   // For a client of an earlier attachment, which may reconnect to this one.
   void add_awaited_client(const ConnectedClient& client);
   // Returns the running clients of an earlier agent or attachment that have not reconnected.

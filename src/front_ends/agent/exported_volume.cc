@@ -111,9 +111,8 @@ Status ExportedVolume::submit(Request& request) {
   core_.get_send_offload().record_request();
   if (!held_volume_)
     return is_fenced() ? Status{StatusCode::kFenced} : Status{StatusCode::kBusy, kLeaseRetryDelay};
-  const Status status = held_volume_->submit(request);
-  if (status.is_ok() && status_.has_handed_over) status_.has_handed_over = false;
-  return status;
+  if (status_.has_handed_over) status_.has_handed_over = false;
+  return held_volume_->submit(request);
 }
 
 // The requests of a fenced volume fail, so they need not wait.
@@ -124,8 +123,8 @@ bool ExportedVolume::has_handed_over() const {
 
 void ExportedVolume::handle_lease_change() {
   raise_size(held_volume_->get_size_bytes());
-  if (protocol_ == Protocol::kVhost && held_volume_->is_standby_source())
-    status_.has_handed_over = true;
+  const bool is_source = protocol_ == Protocol::kVhost && held_volume_->is_standby_source();
+  if (!std::exchange(is_standby_source_, is_source) && is_source) status_.has_handed_over = true;
   book_reservation();
   export_->on_volume_change();
   const client::VolumeState state = held_volume_->get_state();

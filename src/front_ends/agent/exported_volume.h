@@ -86,6 +86,7 @@ class ExportedVolume final : private nbd::Volume {
   SharedStatus& status_;
   std::uint64_t recorded_size_bytes_;
   bool is_size_current_ = false;
+  bool is_standby_source_ = false;  // At the last change of the lease.
   std::set<std::string> former_names_;
   const bool is_read_only_;
   const Protocol protocol_;

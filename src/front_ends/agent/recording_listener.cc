@@ -2,7 +2,9 @@
 
 #include <sys/socket.h>
 
+#include "common/logging/log.h"
 #include "common/reactor/thread.h"
+#include "keel/status.h"
 
 namespace keel::agent {
 
@@ -14,8 +16,12 @@ ClientRecorder::ClientRecorder(ConnectedClients& clients)
 void ClientRecorder::start_recording(VolumeId volume_id, pid_t process_id,
                                      reactor::Reactor::Task on_finished) {
   reactor_.post([this, volume_id, process_id, on_finished = std::move(on_finished)]() mutable {
-    if (const std::optional<ClientProcess> process = find_client_process(process_id))
-      clients_.add_client({volume_id, *process});
+    try {
+      if (const std::optional<ClientProcess> process = find_client_process(process_id))
+        clients_.add_client({volume_id, *process});
+    } catch (const Error& error) {
+      logging::log_warning("cannot record a connected client yet", {{"error", error.what()}});
+    }
     on_finished();
   });
 }

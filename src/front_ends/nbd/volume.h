@@ -23,8 +23,8 @@ class Volume {
   virtual bool is_size_current() const { return true; }
   // False while a restart would forget the size. A handshake waits for on_volume_change().
   virtual bool is_size_recorded() const { return true; }
-  // Whether a live migration's destination has had the lease since this volume last accepted a
-  // request.
+  // Whether a live migration's destination has the lease, or has taken it since the last call of
+  // submit().
   virtual bool has_handed_over() const { return false; }
   // Whether a client may select the export by `name`, which the volume has or had.
   virtual bool has_name(std::string_view /*name*/) const { return false; }

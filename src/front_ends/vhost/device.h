@@ -36,7 +36,7 @@ class Device {
   // Returns whether all running queues have their InflightLog in the front end's file.
   bool is_recoverable() const;
   // QEMU starts the queues of a stopped guest only after a reconnection, which begins with
-  // kSetOwner and keeps the inflight file. Returns whether the next start can be such a one.
+  // kSetOwner and reads no configuration before them. Returns whether the next start can be such.
   bool may_be_reconnecting() const { return may_be_reconnecting_; }
 
  private:
@@ -54,8 +54,6 @@ class Device {
   Queue& get_queue(std::uint32_t index);
   void start_queue(std::uint32_t index, reactor::FileDescriptor kick_event);
   Message stop_queue(std::uint32_t index);
-  void check_memory_state(Queue& started_queue);
-  void record_logged_read(const Ring& ring);
   bool is_running() const;
   void resume_queues();
 
@@ -63,13 +61,10 @@ class Device {
   std::uint64_t features_ = 0;
   bool has_started_queue_ = false;
   bool may_be_reconnecting_ = false;
-  bool has_created_inflight_file_ = false;
-  bool has_logged_stale_memory_ = false;
   GuestMemory memory_;
   Mapping inflight_logs_;
   std::deque<Queue> queues_;
-  RequestDispatcher dispatcher_{context_, memory_,
-                                [this](const Ring& ring) { record_logged_read(ring); }};
+  RequestDispatcher dispatcher_{context_, memory_};
   std::optional<MessageSocket> back_end_channel_;
   std::uint64_t announced_size_bytes_ = 0;
   std::uint64_t read_size_bytes_ = 0;  // In the last reply to kGetConfig.

@@ -38,7 +38,7 @@ std::uint64_t FrontEnd::connect(const std::filesystem::path& socket_path) {
       call({MessageType::kGetProtocolFeatures}).get_object<std::uint64_t>() & kProtocolFeatures;
   socket_->send(make_message(MessageType::kSetProtocolFeatures, protocol_features));
   call({MessageType::kSetOwner});
-  const std::uint64_t size_bytes = read_size_bytes();
+  const std::uint64_t size_bytes = reads_size ? read_size_bytes() : 0;
 
   call(make_message(MessageType::kSetFeatures, features & (kFeatures | kOptionalFeatures)));
   if ((protocol_features & make_mask(kProtocolInflightFile)) != 0) share_inflight_file();

@@ -29,7 +29,9 @@ class FrontEnd {
   DriverMemory& get_memory() { return memory_; }
   std::deque<DriverQueue>& get_queues() { return queues_; }
 
-  bool enables_queues = true;  // In connect().
+  // Both affect connect().
+  bool enables_queues = true;
+  bool reads_size = true;  // QEMU does not when it reconnects. connect() then returns 0.
 
  private:
   void share_inflight_file();

@@ -1,6 +1,7 @@
 """QEMU loses the source's agent during a live migration."""
 
 import json
+import os
 import signal
 import time
 
@@ -8,7 +9,7 @@ import nbd
 import pytest
 
 from harness import MIB, wait_until
-from qtest_guest import BLOCK_BYTES, BUFFER_ADDRESS, QtestGuest
+from qtest_guest import BAR_ADDRESS, BLOCK_BYTES, BUFFER_ADDRESS, QtestGuest
 
 # The agent checks a waiting request every 10 ms. A shorter time could only hide a failure.
 REPLAY_WAIT_SECONDS = 0.5
@@ -26,6 +27,10 @@ def source(cluster, start_process, exit_stack):
 
 @pytest.fixture
 def destination(source, run_on_second_host, start_process, exit_stack):
+    return start_destination(run_on_second_host, start_process, exit_stack)
+
+
+def start_destination(run_on_second_host, start_process, exit_stack):
     path = run_on_second_host("volume", "attach", "disk", "--vhost", "--standby").stdout.strip()
     return QtestGuest(path, start_process, exit_stack, is_incoming=True)
 
@@ -34,10 +39,13 @@ def wait_for_attachment(cluster, key, value):
     wait_until(lambda: cluster.list_attachments()[0][key] == value, f"{key} is {value}")
 
 
-def migrate_with_pending_write(cluster, source, destination):
+def migrate_with_pending_write(cluster, source, destination, resets_device=False):
     """Leaves a write of ones in the ring of the source, which reconnects only after SIGCONT."""
     cluster.run_dev("kill", "agent")
     source.fill_buffer(1)
+    if resets_device:
+        source.call_qtest("writeb", BAR_ADDRESS + 0x14, 0)
+        source.start_device()
     source.submit_request(is_write=True)
     source.start_migration(destination)
     source.finish_migration(destination)
@@ -58,6 +66,15 @@ def detach_destination(cluster, run_on_second_host, destination):
     wait_for_attachment(cluster, "state", "attached")
 
 
+def check_no_replay(cluster, source):
+    time.sleep(REPLAY_WAIT_SECONDS)
+    source.kill_process()
+    cluster.detach_volume("disk")
+    handle = nbd.NBD()
+    handle.connect_uri(cluster.attach_volume("disk"))
+    assert set(handle.pread(BLOCK_BYTES, 0)) == {2}
+
+
 def is_handover_recorded(cluster):
     record_path, = cluster.directory.glob("agent/state/*.attachment")
     return json.loads(record_path.read_text())["has_handed_over"]
@@ -76,13 +93,35 @@ def test_source_repeats_no_write_after_the_destination_has_detached(
         cluster.reconfigure_process("agent")
         wait_for_attachment(cluster, "state", "attached")
         reconnect_source(cluster, source)
-    time.sleep(REPLAY_WAIT_SECONDS)
+    check_no_replay(cluster, source)
 
-    source.kill_process()
-    cluster.detach_volume("disk")
-    handle = nbd.NBD()
-    handle.connect_uri(cluster.attach_volume("disk"))
-    assert set(handle.pread(BLOCK_BYTES, 0)) == {2}
+
+def test_source_repeats_no_write_that_followed_a_reset(
+        cluster, run_on_second_host, source, destination):
+    migrate_with_pending_write(cluster, source, destination, resets_device=True)
+    destination.write_block(2)
+    reconnect_source(cluster, source)
+    detach_destination(cluster, run_on_second_host, destination)
+    check_no_replay(cluster, source)
+
+
+def test_source_repeats_no_write_after_a_forced_attach(cluster, source, destination):
+    migrate_with_pending_write(cluster, source, destination)
+    destination.write_block(2)
+    reconnect_source(cluster, source)
+    cluster.attach_volume("disk", "--vhost", "--force")
+    reconnect_source(cluster, source)
+    check_no_replay(cluster, source)
+
+
+def test_orderly_stop_records_the_handover(cluster, source, destination):
+    process_id = cluster.get_processes()["agent"]["pid"]
+    source.start_migration(destination)
+    source.finish_migration(destination)
+    destination.write_block(2)
+    os.kill(process_id, signal.SIGTERM)
+    wait_until(lambda: not cluster.get_processes()["agent"]["pid"], "the agent has exited")
+    assert is_handover_recorded(cluster)
 
 
 def test_resumed_source_continues_after_a_pause(cluster, run_on_second_host, source, destination):
@@ -126,22 +165,21 @@ def test_destination_continues_with_the_data_of_a_read(cluster, source, destinat
     destination.write_block(3)
 
 
-def test_destination_does_not_write_a_stale_buffer(cluster, source, destination):
+def test_migration_without_an_agent_may_follow_a_cancelled_one(
+        cluster, source, destination, run_on_second_host, start_process, exit_stack):
     read_during_migration(source, destination)
     cluster.run_dev("kill", "agent")
-    source.finish_migration(destination)
-    source.process.send_signal(signal.SIGSTOP)
-    cluster.run_dev("start", "agent")
-    wait_for_attachment(cluster, "state", "attached")
-    destination.submit_request(is_write=True)
-    time.sleep(2 * REPLAY_WAIT_SECONDS)
+    source.call_qmp("migrate_cancel")
+    wait_until(lambda: source.call_qmp("query-migrate")["status"] == "cancelled",
+               "the migration has ended")
     destination.kill_process()
-
-    reconnect_source(cluster, source)
-    source.call_qmp("cont")
-    source.submit_request(is_write=False)
-    source.wait_for_request()
-    assert source.read_integer("b", BUFFER_ADDRESS) == 1
+    second_destination = start_destination(run_on_second_host, start_process, exit_stack)
+    source.start_migration(second_destination)
+    source.finish_migration(second_destination)
+    source.kill_process()
+    cluster.run_dev("start", "agent")
+    assert second_destination.read_integer("b", BUFFER_ADDRESS) == 1
+    second_destination.write_block(3)
 
 
 @pytest.mark.xfail(reason="QEMU discards the dirty log of a connection that ends",

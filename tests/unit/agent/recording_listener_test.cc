@@ -103,5 +103,14 @@ TEST(ConnectedClientsTest, ScanKeepsAClientThatWasAddedAfterItsStart) {
   EXPECT_TRUE(list_saved_clients().empty());
 }
 
+TEST(ConnectedClientsTest, ProcessOutsideTheNamespaceStaysAwaitedAfterAShortConnection) {
+  const test::TemporaryDirectory directory{"/tmp"};
+  const ConnectedClient client{kVolumeId, find_client_process(0).value()};
+  ConnectedClients clients{directory.get_path()};
+  clients.add_awaited_client(client);
+  clients.add_client(client);
+  EXPECT_EQ(clients.list_awaited_clients({.volume_id = kVolumeId}).size(), 1);
+}
+
 }  // namespace
 }  // namespace keel::agent

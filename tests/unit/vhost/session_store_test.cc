@@ -60,6 +60,7 @@ TEST_F(SessionStoreTest, MessageDuringTheRestartGetsItsReplyAndNoOther) {
 TEST_F(SessionStoreTest, RequestsOfAReconnectedSourceWaitThroughRestartsUntilItsGuestResumes) {
   volume.is_handed_over = true;
   guest->disconnect();
+  guest->reads_size = false;
   const GuestRequest& write = submit(Operation::kWrite, 0, 512);
   connect(*guest);
   restart_export();
