@@ -6,6 +6,9 @@ Script: `missing_member_refuses_resize`, found by a model that tested restores.
 
 **Cause.** Admission booked the increase on the placeholder for the missing member's store.
 
-**Fix.** It skips a lost store, as the admission of a snapshot does. That member's replacement is admitted later, with the new size.
+**Fix.** It skips the placeholder. That member's replacement is admitted later, with the new size.
 
-**Test.** `RebuildSpaceTest.ResizeIgnoresAMissingMember`.
+**A failed first attempt** skipped every store that is offline, as the admission of a snapshot does. A model that tested the fix then resized a volume
+while a disk was unmounted for a few seconds (`resize_overbooks_offline_store`). The store returned with 404 of 221 MiB booked.
+
+**Tests.** `RebuildSpaceTest.ResizeIgnoresAMissingMember` and `ResizeRespectsTheLimitOfAnOfflineStore`.

@@ -104,6 +104,21 @@ TEST_F(RebuildSpaceTest, ResizeIgnoresAMissingMember) {
   EXPECT_NO_THROW(Placer{context}.refit_volume(state.get_volume("a"), resized));
 }
 
+TEST_F(RebuildSpaceTest, ResizeRespectsTheLimitOfAnOfflineStore) {
+  add_nodes(3);
+  create_small_volume("a");
+  nodes[0].stores[0].capacity_bytes = 2 * kGiB;
+  send_new_report(0);
+  const Endpoint endpoint = std::exchange(nodes[0].stores, {}).at(0).endpoint;
+  nodes[0].offline_shards = {{.cause = api::OfflineCause::kFailed, .endpoint = endpoint}};
+  send_heartbeat(0);
+  VolumeRecord resized = state.get_volume("a");
+  resized.size_bytes *= 4;
+  const Context context = get_context();
+  EXPECT_ERROR(Placer{context}.refit_volume(state.get_volume("a"), resized), kInsufficientCapacity,
+               "node-0");
+}
+
 TEST_F(RebuildSpaceTest, SilentDrainingNodeOverbooksOnlyAfterTheReplacementTimeout) {
   fill_nodes(5);
   set_node_state(0, api::NodeState::kDraining);

@@ -7,6 +7,7 @@
 #include "common/base/geometry.h"
 #include "common/config/units.h"
 #include "control_plane/controller/logic/repair/full_members.h"
+#include "control_plane/controller/logic/restore/volume_verification.h"
 #include "keel/status.h"
 
 namespace keel::controller {
@@ -231,8 +232,9 @@ void Placer::refit_volume(const VolumeRecord& previous, VolumeRecord& volume) {
 
 void Placer::move_excess_members(VolumeRecord& volume) {
   const auto is_exceeded = [&](const Target& target) {
-    // A member of a lost store is replaced anyway.
-    return target.store->is_current && (exceeds_iops(target) || exceeds_bytes(target));
+    // The placeholder has no capacity. Any other store may return with its members.
+    return target.store != context_.state.find_store(kMissingStoreId) &&
+           (exceeds_iops(target) || exceeds_bytes(target));
   };
   // Replicas go first, because a witness adds to a booking only if it is in the worst domain.
   for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
