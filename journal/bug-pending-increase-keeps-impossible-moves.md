@@ -1,9 +1,9 @@
 # A pending increase waited for moves that it no longer needed
 
-Found by the simulator, in 2 of 200,000 seeds (5140225 and 5144902 at commit 7fece3dc).
+Found by the simulator, in 1 of 200,000 seeds (5144902 at commit 7fece3dc).
 
 **Symptom.** A resize or a higher reservation was accepted, and had to move both replicas of a stripe. One destination was
-then drained or wiped. The increase stayed pending without limit, although a cancellation and the same request finished it.
+then drained. The increase stayed pending without limit, although the cluster had the capacity for it.
 
 **Cause.** The planner looked for another destination for that one member, and kept the other moves. The only store with
 room was booked for the other replica, whose own store had room again by then.
@@ -23,15 +23,13 @@ A first test moved only one replica, and passed without the fix: a replacement m
 
 ## The other seeds of that run
 
-Five failed because the simulator expected too much.
+Six failed because the simulator expected too much.
 
 | Seeds | Wrong expectation | Now |
 |---|---|---|
 | 5024202, 5082773 | An increase moves its members while its holder is dead. It suspends no holder, and waits for the next | The checker attaches a successor |
 | 5031989, 5154632 | The last resize succeeds. A pending increase had refused it, and the checker read beyond the end | The scenario cancels that increase first |
 | 5190877 | A destination is not fenced, although its machine was paused for 32 s while the source waited | The application does not move to a paused machine |
-
-The checker also accepts an increase that has waited for 100 s, if a member must leave its store, has lost its
-destination, and fits no other store.
+| 5140225 | An increase finishes although a wiped disk and a drain have taken its capacity | After 100 s, the checker accepts it if a member must leave its store, has lost its destination, and fits no other store. Seed 5144902 still fails without the fix |
 
 Seed 5060614 is the standby that a restore without logs fences.
