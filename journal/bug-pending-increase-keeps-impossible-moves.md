@@ -32,4 +32,7 @@ Six failed because the simulator expected too much.
 | 5190877 | A destination is not fenced, although its machine was paused for 32 s while the source waited | The application does not move to a paused machine |
 | 5140225 | An increase finishes although a wiped disk and a drain have taken its capacity | After 100 s, the checker accepts it if a member must leave its store, has lost its destination, and fits no other store. Seed 5144902 still fails without the fix |
 
+In a later run, seed 6101893 lost its destination to the replacement of a lost witness. That is the same shortage, since
+a witness is booked for a whole replica's load.
+
 Seed 5060614 is the standby that a restore without logs fences.

@@ -14,15 +14,26 @@ constexpr int kComparisonCountMax = 15;
 // A shortage of capacity that lasts this long does not come from the faults' temporary effects.
 constexpr Duration kShortageDurationMin = 100s;
 
+// Returns whether the destination is lost or draining, or has taken another member's replacement.
+bool has_lost_destination(const controller::Context& logic, const controller::StripeRecord& stripe,
+                          const controller::Member& member) {
+  if (!member.destination) return false;
+  const auto is_on_destination = [&](const controller::Member& other) {
+    return !other.destination && other.store_id == member.destination;
+  };
+  return std::ranges::any_of(stripe.members, is_on_destination) ||
+         get_urgency(logic, logic.state.get_store(*member.destination)) !=
+             controller::Urgency::kNone;
+}
+
 // Returns whether a member must leave its store, has lost its destination, and fits no other store.
 bool lacks_destination(const controller::Context& logic, const controller::VolumeRecord& record) {
   for (std::size_t index = 0; index < record.stripes.size(); ++index) {
     for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
       const controller::Member& member = record.stripes[index].members[slot];
       const controller::StoreEntry& store = logic.state.get_store(member.store_id);
-      if (member.destination && is_overbooked(logic, store, store.booking) &&
-          get_urgency(logic, logic.state.get_store(*member.destination)) !=
-              controller::Urgency::kNone &&
+      if (has_lost_destination(logic, record.stripes[index], member) &&
+          is_overbooked(logic, store, store.booking) &&
           !controller::Placer(logic).place_replacement(record, index, slot, /*is_urgent=*/false)) {
         return true;
       }
