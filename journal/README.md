@@ -153,22 +153,27 @@ Each entry is named after the first script or test that showed its bug.
 - [A reconnection during a migration lost the dirty log](bug-agent-restart-loses-dirty-log.md)
 - [A restart unbooked raised reservations](bug-agent-restart-unbooks-reservations.md)
 - [The agent had no socket for 180 s](bug-agent-without-socket.md)
+- [`--allow-reconnect` made the agent forget an idle client](bug-allowed-client-is-forgotten.md)
 - [A read that was answered during a swap still waited after it](bug-answered-read-waits-after-swap.md)
 - [Shards split their file system wrongly, and only once](bug-appended-shard-overbooks-file-system.md)
 - [An attach delayed the agent's stop by 60 s](bug-attach-delays-agent-stop.md)
 - [An attach returned the export of a renamed volume](bug-attach-returns-renamed-volume.md)
 - [Attached snapshots used space that admission had sold](bug-attached-snapshots-use-unbooked-space.md)
 - [The audit log lost changes, and the restore did not notice](bug-audit-log-rotation-revives-token.md)
+- [The agent forgot a client that had yet to reconnect](bug-awaited-client-is-forgotten.md)
 - [The benchmark reported cap misses that did not happen](bug-bench-reports-false-cap-miss.md)
 - [Block status requests delayed their neighbors](bug-block-status-stalls-agent-core.md)
 - [Windows against a link's queue cut two reservations](bug-bulk-tenants-starve-recovery.md)
 - [Aggressors take bursty premium volumes above their budget](bug-bursts-miss-budget-beside-aggressors.md)
+- [A volume within its reservation got `busy` on idle shards](bug-busy-within-reservation.md)
 - [A standby accepted requests](bug-cancelled-migration-stale-write.md)
+- [A client that connected on a full disk was never recorded](bug-client-list-save-not-repeated.md)
 - [Concurrent tenant updates undid each other](bug-concurrent-tenant-updates-undo-each-other.md)
 - [A new connection stopped a polling core for 30 ms](bug-connections-stall-polling-core.md)
 - [Plain use on Btrfs took both replicas offline](bug-copy-on-write-file-system-fails-store.md)
 - [A corrupt last block could be neither overwritten nor trimmed](bug-corrupt-last-block-cannot-be-overwritten.md)
 - [A takeover trusted a restarted member](bug-corrupt-log-end-loses-write.md)
+- [The repair of a corrupt map page can fill its store](bug-corrupt-map-page-fills-store.md)
 - [A takeover that could not read a tail never ended](bug-corrupt-tail-block-blocks-takeover.md)
 - [A volume was confirmed before any backup had its key](bug-creation-precedes-backup.md)
 - [Degraded stripes fail over when the whole network becomes slow](bug-degraded-stripes-fail-over-on-slow-network.md)
@@ -181,6 +186,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A disconnected client wrote into a later attachment](bug-disconnected-client-writes-into-later-attachment.md)
 - [Drains, removals and the formatting of a quarantined store ignored orphans](bug-drain-and-remove-discard-orphans.md)
 - [A drain and the move of an excluded replica waited for each other](bug-drain-deadlocks-with-excluded-replica.md)
+- [A restart of a draining node overbooked the others](bug-drain-overbooks-after-short-silence.md)
 - [A drain overbooked the stores of witnesses](bug-drain-overbooks-witness.md)
 - [The status did not say what a drain waits for](bug-drain-status-omits-cause.md)
 - [A drained shard was filled again after its store was formatted](bug-drained-shard-refills-after-quarantine.md)
@@ -190,7 +196,9 @@ Each entry is named after the first script or test that showed its bug.
 - [The C++ example failed with `busy`](bug-example-fails-with-busy.md)
 - [`keel volume explain` forgot a recent stall](bug-explain-forgets-recent-worst-second.md)
 - [`keel volume explain` blamed a failover of four years](bug-explain-reports-negative-failover-time.md)
+- [A failed forced attach fenced its successor](bug-failed-attach-fences-successor.md)
 - [Each retry of a failed shard cancelled its rebuild](bug-failed-disk-retry-cancels-rebuild.md)
+- [A failed start dropped the saved vhost-user sessions](bug-failed-start-drops-session.md)
 - [A fenced TCP client wrote into a later attachment](bug-fenced-tcp-client-writes-into-later-attachment.md)
 - [A restore took missing members for proof](bug-finish-restore-ignores-offline-shards.md)
 - [Reserved writes on flash broke a budget](bug-flash-sold-at-burst-rate.md)
@@ -220,6 +228,7 @@ Each entry is named after the first script or test that showed its bug.
 - [An error told a host the name of a volume that was not assigned to it](bug-lease-report-leaks-volume-name.md)
 - [The library crashed its program at exit](bug-library-crashes-at-exit.md)
 - [Accepted requests waited for seconds instead of getting `busy`](bug-long-waits-without-busy.md)
+- [A lost reply to a heartbeat made a working store count as hung](bug-lost-reply-counts-store-as-hung.md)
 - [A volume could not fail over after a swap whose reply was lost](bug-lost-swap-reply-blocks-failover.md)
 - [Lowering a cap during a stall confined a client that paces](bug-lowered-cap-confines-pacing-client.md)
 - [Any maintenance silenced the redundancy alert](bug-maintenance-silences-redundancy-alert.md)
@@ -228,6 +237,7 @@ Each entry is named after the first script or test that showed its bug.
 - [After a live migration on one TCP export, the guest's writes failed](bug-migration-on-tcp-export-fails-writes.md)
 - [A migration repeated the wrong requests](bug-migration-with-agent-down.md)
 - [Space was sold again before a node had heard of its deletion](bug-missed-deletion-refuses-admitted-writes.md)
+- [A missing member made a resize fail](bug-missing-member-refuses-resize.md)
 - [A modified client exceeds its cap](bug-modified-client-exceeds-cap.md)
 - [Names could contain C1 control characters](bug-name-accepts-c1-controls.md)
 - [Admission sold the space of orphans](bug-orphans-use-unbooked-space.md)
@@ -236,6 +246,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A restore never ended if a node's inventory exceeded 32 MiB](bug-oversized-inventory-blocks-restore.md)
 - [Writers of partial blocks got 63% of their reservation](bug-partial-block-writes-miss-reservation.md)
 - [Two machines that paused together read old data](bug-paused-machines-read-old-data.md)
+- [A pending increase waited for moves that it no longer needed](bug-pending-increase-keeps-impossible-moves.md)
 - [A pending resize and a drain waited for each other](bug-pending-resize-blocks-drain.md)
 - [`poll` consumed a `wake`](bug-poll-consumes-wake.md)
 - [A tighter tier starved the others on a client core](bug-premium-volumes-starve-lower-tier.md)
@@ -243,6 +254,9 @@ Each entry is named after the first script or test that showed its bug.
 - [Reads that never complete, and two clocks that stop together](bug-reads-never-complete-on-slow-network.md)
 - [Reads waited for a sync that a full replica refused](bug-reads-stall-with-full-replica-and-no-witness.md)
 - [A very slow device was never emptied](bug-rebalancer-ignores-very-slow-device.md)
+- [The rebalancer filled a disk that kept failing](bug-rebalancer-refills-failed-disk.md)
+- [The rebuild after a node's death failed admitted writes](bug-rebuild-fills-store.md)
+- [A rebuild waited for the space of deleted snapshots](bug-rebuild-waits-for-deleted-snapshots.md)
 - [A resync exceeded the recovery limit](bug-recovery-exceeds-limit.md)
 - [A refused deletion had deleted snapshots](bug-refused-delete-removes-snapshots.md)
 - [A refused forced attach fenced the holder](bug-refused-forced-attach-fences-holder.md)
@@ -259,6 +273,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A fully booked cluster misses reservations with a node down or a moving hot stripe](bug-reservations-missed-with-node-down.md)
 - [Reads waited for a store's growth](bug-reserved-first-writes-stall-reads.md)
 - [A guest that was stopped during a restart sees no resize](bug-resize-after-paused-restart.md)
+- [A guest missed a resize during its pause](bug-resize-during-queue-stop.md)
 - [A restart during a queue's stop hung the guest](bug-restart-during-queue-stop-hangs-guest.md)
 - [A node's restart under 2,000 clients breaks the budgets](bug-restart-storm-widens-tail.md)
 - [A restore adopted members that a salvage had discarded](bug-restore-adopts-replica-discarded-by-salvage.md)
@@ -267,13 +282,18 @@ Each entry is named after the first script or test that showed its bug.
 - [A restore detached the volume of a host that was down](bug-restore-detaches-volume-of-silent-host.md)
 - [A restore dropped the logged state of what was newer than the backup](bug-restore-drops-assignments-of-new-volume.md)
 - [A restore dropped both members to which an unreachable holder wrote](bug-restore-drops-pair-of-unreachable-holder.md)
+- [A volume stayed degraded after a restore](bug-restore-drops-report-of-delayed-holder.md)
 - [A restore fenced a running host that was in standby](bug-restore-fences-standby.md)
 - [A restore forgot that a takeover had given up a replica](bug-restore-forgets-abandoned-replica.md)
 - [After the loss of etcd, nodes formatted missing stores](bug-restore-formats-missing-store.md)
+- [A restore lost the drain of a store that was offline](bug-restore-loses-drain-of-offline-store.md)
 - [A restore turned an interim reservation into an override](bug-restore-makes-interim-reservation-permanent.md)
 - [A restore did not notice that its logs ended early](bug-restore-misses-end-of-logs.md)
-- [A restore replays the log of an earlier cluster](bug-restore-replays-log-of-previous-cluster.md)
+- [A restore replayed the log of an earlier cluster](bug-restore-replays-log-of-previous-cluster.md)
 - [A claim reverted rates that the backup had](bug-restore-reverts-rates-in-backup.md)
+- [A deleted volume counted as attached after a restore](bug-restore-revives-holder-of-deleted-volume.md)
+- [A restored cluster accepted another cluster's store](bug-restored-cluster-accepts-foreign-store.md)
+- [A standby that detached during a restore stayed recorded](bug-restored-standby-cannot-detach.md)
 - [A sync skipped the blocks of a page that its target could not read](bug-resync-skips-blocks-after-read-error.md)
 - [A disk that returned after a restore took its node down](bug-returning-disk-takes-node-down-after-restore.md)
 - [Under load, a returning node stays degraded and live nodes count as down](bug-returning-node-under-load.md)
@@ -282,8 +302,10 @@ Each entry is named after the first script or test that showed its bug.
 - [Deleting a temporary snapshot dropped the bitmaps of older ones](bug-rollback-drops-dirty-bitmap.md)
 - [Snapshots from before a rollback could not be salvaged](bug-salvage-omits-predecessor.md)
 - [Scattered trims were not counted as checkpoint work](bug-scattered-trims-fill-the-log.md)
+- [A second restore ignored effects that had been rotated away](bug-second-restore-ignores-rotated-effects.md)
 - [Several volumes that skew onto one shard miss their reservations](bug-skewed-volumes-miss-reservations.md)
 - [One disk took its node's healthy shards down](bug-slow-disk-stops-heartbeats.md)
+- [One slow source stalled a shard's other copies](bug-slow-source-stalls-other-copies.md)
 - [Small writes waited behind their volume's large writes](bug-small-requests-wait-behind-own-large-write.md)
 - [Small writes waited behind their volume's throttled large write](bug-small-writes-wait-behind-throttled-write.md)
 - [An attached snapshot kept the caps from its attach](bug-snapshot-export-ignores-lowered-cap.md)
@@ -293,11 +315,13 @@ Each entry is named after the first script or test that showed its bug.
 - [Rotating snapshots kept the scrubber from finishing](bug-snapshot-rotation-stalls-scrubber.md)
 - [The controller accepted any sequence for a snapshot](bug-snapshot-sequence-of-later-lease.md)
 - [The roles of a live migration were lost or reversed](bug-source-loses-role.md)
+- [A split write outlived its migration](bug-split-write-outlives-migration.md)
 - [The error for a stale read never ended](bug-stale-read-error-is-permanent.md)
 - [NBD requests waited for memory without limit](bug-stalled-exports-block-large-requests.md)
 - [One volume's client took all TCP connections of the agent](bug-stalled-tcp-clients-exhaust-gateway.md)
 - [An export without the lease enforced an old size](bug-standby-stale-size.md)
 - [Repairs that could not progress blocked the others](bug-stuck-repairs-hold-all-leases.md)
+- [One waiting read made the library refuse all other requests](bug-stuck-request-refuses-all.md)
 - [The holder guessed when a member was gone for good](bug-swapped-disks-count-as-lost.md)
 - [A takeover waits for one absent node although nothing has restarted](bug-takeover-waits-for-new-member.md)
 - [A lost TCP packet delays a failover to 0.85 s](bug-tcp-stall-delays-failover.md)
