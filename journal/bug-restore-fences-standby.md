@@ -26,7 +26,7 @@ The [effect log now has both attachments](bug-restore-detaches-volume-of-silent-
 the migration with a holder that makes no claim. The standby could have claimed with its last grants instead, but those
 may have settings and members that are long out of date.
 
-Without logs, the standby now claims only its role. Its last grants name the attachment to which it has handed the lease, and
+Without logs, a source in standby now claims only its role. Its last grants name the attachment to which it has handed the lease, and
 the verification keeps it if that is the one on the members; any other has fenced it. A standby that has never had the lease
 must be newer than that attachment. Its grants must be newer than the backup and the logs, which could have its release.
 
@@ -36,7 +36,9 @@ controller until `finish-restore`, or whose attach the claiming holder had not h
 `MigrationTest.RestoreWithoutLogsKeepsASourceInStandbyThatNoRecordNames`.
 
 A first version put the role in every report. It failed the tests whose backup lacks the host's assignment, which only signed
-grants can prove. A destination that has never had the lease has none, so it needs that assignment.
+grants can prove. A second version also kept destinations. The simulator's seeds 6579 and 6011738 then hung: the source was dead,
+the restore had lost its release, and a destination never takes the lease by force. A destination that no record names is
+therefore fenced.
 
 ## Tests
 

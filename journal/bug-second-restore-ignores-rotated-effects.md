@@ -8,13 +8,15 @@ the two were undone without a warning, because the effect log had rotated twice.
 **Cause.** A restore skipped the checkpoints of a database that came from an older backup, because they could restate what
 the later backup had changed. It still counted them as covering all earlier lines.
 
-**Fix.** If the first restore had complete effect logs, its state is not older, and its checkpoints are replayed. Otherwise
-they are skipped, and each says which line it follows, so that a missing line is reported like any gap.
+**Fix.** Each such checkpoint says which line it follows, so a missing line is reported like any gap, and the restore refuses.
+
+The first fix also replayed the checkpoints if the first restore had had complete logs. A model that tested it found that this revived
+deleted volumes, and with stale logs replaced a live one (`second_restore_revives_rolled_back_volume`). That part was undone.
 
 Replaying only the volumes that have changed since the first restore was rejected. A restarted controller knows only when a
 record was last written, and the repairs after a restore write them all.
 
-**Cost.** If the first restore had no complete logs, and no controller's log is continuous since, the second needs
-`--allow-incomplete-logs`.
+**Cost.** If no controller's log is continuous since the first restore, the second needs `--allow-incomplete-logs`, and the
+operator repeats the missing changes.
 
 **Tests.** `SecondRestoreTest`.

@@ -499,25 +499,18 @@ TEST_F(MigrationTest, RestoreWithoutLogsKeepsASourceInStandbyThatReportsDuringIt
   EXPECT_FALSE(get_lease().standby.value().is_source);
 }
 
-// A destination that has never had the lease has no signed grants to prove its assignment.
-TEST_F(AttachmentTest, RestoreWithoutLogsKeepsANewDestinationOnlyIfTheBackupHasItsAssignment) {
-  const ControlPlane::Backup unassigned_backup = control_plane_.take_backup();
+// The source may be dead, and its release lost with the database.
+TEST_F(AttachmentTest, RestoreWithoutLogsLeavesNoDestinationWaitingForASilentSource) {
   control_plane_.get_assignments().set_assignment(volume_.name, h2_.get_host(), true);
-  const ControlPlane::Backup assigned_backup = control_plane_.take_backup();
+  const ControlPlane::Backup backup = control_plane_.take_backup();
   LeaseSession& destination = h2_.create_session(volume_);
   destination.request_standby(first_);
   wait_until([&] { return destination.find_attached_volume() != nullptr; });
   h1_.set_paused(true);
-  start_restore(unassigned_backup);
-  cluster_.run_for(5s);
-  EXPECT_FALSE(cluster_.get_record(volume_).lease.replay);
-
-  start_restore(assigned_backup);
+  start_restore(backup);
   cluster_.run_for(5s);
   finish_restore();
-  h1_.set_paused(false);
-  wait_until([&] { return first_.move_application(destination); });
-  EXPECT_EQ(read(destination, kX), x1_);
+  wait_until([&] { return destination.is_finished(); });
 }
 
 TEST_F(MigrationTest, RestoreWithoutLogsDoesNotReviveAStandbyThatAForcedAttachHasFenced) {

@@ -48,20 +48,26 @@ class SecondRestoreTest : public testing::Test {
   std::vector<std::string> problems;
 };
 
-TEST_F(SecondRestoreTest, CheckpointReplacesRotatedLinesIfTheFirstRestoreHadCompleteLogs) {
-  write_log(Revision{90});
-  log = {log.back()};
-  EXPECT_EQ(replay_log(), 2 * volume.size_bytes);
-  EXPECT_THAT(problems, IsEmpty());
+TEST_F(SecondRestoreTest, RotatedLinesAreReportedWhateverLogsTheFirstRestoreHad) {
+  for (const auto complete_revision : {std::optional{Revision{90}}, std::optional<Revision>{}}) {
+    log.clear();
+    write_log(complete_revision);
+    EXPECT_EQ(replay_log(), 2 * volume.size_bytes);
+    EXPECT_THAT(problems, IsEmpty());
+    log = {log.back()};
+    EXPECT_EQ(replay_log(), volume.size_bytes);
+    EXPECT_THAT(problems, ElementsAre(HasSubstr("no effect log covers")));
+  }
 }
 
-TEST_F(SecondRestoreTest, RotatedLinesAreReportedIfTheFirstRestoreHadNoLogs) {
-  write_log(std::nullopt);
-  EXPECT_EQ(replay_log(), 2 * volume.size_bytes);
-  EXPECT_THAT(problems, IsEmpty());
-  log = {log.back()};
-  replay_log();
-  EXPECT_THAT(problems, ElementsAre(HasSubstr("no effect log covers")));
+// The later backup lacks the volume, because it was deleted before that backup.
+TEST_F(SecondRestoreTest, CheckpointRevivesNoVolumeThatTheLaterBackupLacks) {
+  write_log(Revision{90});
+  log = {log.front()};
+  log[0].volumes.at(0).record = std::make_shared<VolumeRecord>(volume);
+  RestoredRecords records{{}, kBackupRevision};
+  EXPECT_THAT(replay_effects(log, records).problems, IsEmpty());
+  EXPECT_TRUE(records.get_volumes().empty());
 }
 
 }  // namespace

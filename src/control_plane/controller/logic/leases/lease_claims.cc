@@ -200,17 +200,19 @@ std::optional<VolumeRecord> apply_standby_claim(const Context& context,
       !report.report.attach_epoch || !claim.stripes.front().standby ||
       find_name_error("holder", claim.holder))
     return std::nullopt;
+  const wire::StandbyInfo& granted = *claim.stripes.front().standby;
+  const LeaseEpoch attach_epoch = *report.report.attach_epoch;
+  const bool has_handed_over = granted.attach_epoch != attach_epoch;
+  // A destination would wait for ever for a source whose release the restore has lost.
+  if (granted.is_source == has_handed_over) return std::nullopt;
   VolumeRecord volume = *context.state.find_volume(claim.volume_id);
   if (!context.is_visible(volume)) {
     if (!is_authentic(context, claim) || !context.host_name || claim.tenant != volume.tenant)
       return std::nullopt;
     set_assignment(volume, *context.host_name, /*is_assigned=*/true);
   }
-  const LeaseEpoch attach_epoch = *report.report.attach_epoch;
-  const wire::StandbyInfo& granted = *claim.stripes.front().standby;
-  const bool has_handed_over = granted.attach_epoch != attach_epoch;
   get_or_create_replay(volume.lease).standby_claim = StandbyClaim{
-      .standby = {attach_epoch, granted.is_source != has_handed_over, claim.holder},
+      .standby = {attach_epoch, /*is_source=*/true, claim.holder},
       .peer_attach_epoch = has_handed_over ? std::optional{granted.attach_epoch} : std::nullopt,
       .grants_revision = grants_revision};
   return volume;

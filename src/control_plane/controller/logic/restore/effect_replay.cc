@@ -7,8 +7,8 @@
 namespace keel::controller {
 namespace {
 
-// A database that was restored from an older backup than this one, and without the effects since,
-// has an older state, although its revisions are higher.
+// A database that was restored from an older backup than this one has an older state, although its
+// revisions are higher.
 bool restates_older_backup(const Effects& effects, Revision backup_revision) {
   return effects.preceding_revision && effects.base_revision > backup_revision &&
          effects.backup_revision < backup_revision;

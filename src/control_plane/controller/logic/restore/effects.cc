@@ -73,8 +73,7 @@ std::optional<Effects> EffectTracker::make_checkpoint(Revision preceding_revisio
                      .database_id = database_id_};
   if (restore_.base_revision != Revision{}) {
     checkpoint.base_revision = restore_.base_revision;
-    if (restore_.complete_revision <= restore_.backup_revision)
-      checkpoint.preceding_revision = preceding_revision;
+    checkpoint.preceding_revision = preceding_revision;
   }
   for (const auto& [key, effect] : volumes_) checkpoint.volumes.push_back(effect);
   for (const auto& [name, effect] : drains_) checkpoint.drains.push_back(effect);

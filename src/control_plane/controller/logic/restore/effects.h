@@ -36,7 +36,7 @@ struct Effects {
   std::optional<Revision> backup_revision;
   std::vector<DrainEffect> drains{};
   std::string database_id{};  // See IdentityRecord.
-  // In the checkpoint of a database whose restore lacked effects: no effect lies between this
+  // In the checkpoint of a restored database: no effect lies between this
   // revision and `revision`. It is zero at the end of that restore.
   std::optional<Revision> preceding_revision{};
 
