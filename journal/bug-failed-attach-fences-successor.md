@@ -1,6 +1,6 @@
 # A failed forced attach fenced its successor
 
-Script: `failed_attach_fences_successor`. Found by a model that tested the connectors.
+Scripts: `failed_attach_fences_successor` and `late_attach_fences_new_record`. Found by models that tested the connectors.
 
 **How it showed.** A forced attach failed during a partition of 14 s from the controller. Another attach succeeded afterwards, and was fenced 13 s later.
 
@@ -9,11 +9,13 @@ Script: `failed_attach_fences_successor`. Found by a model that tested the conne
 **Fix.** A connection whose request has failed is reset, which covers every kind of request in a partition. A paused controller or a proxy can still hold
 a request, so a forced attach also reads the volume's epoch first, and sends it as `attach_epoch_max`. If another attach comes in between, the client repeats both.
 
+At first the condition was only the epoch, which restarts in a volume that is created again, and which a detached snapshot lacks. The request now also has the
+volume's identifier, and is not forced if there was no record.
+
 Making the controller drop the requests of reset connections was rejected: an overloaded one would drop heartbeats, and count live nodes as down.
 
 **Cost.** A forced attach makes one more call.
 
-**What remains.** A request that a paused controller holds can take effect after its call has failed. An attach then leaves a lease that needs `--force`. The condition
-does not compare the volume's identifier, unless the caller gives that too, as the agent does.
+**What remains.** A request that a paused controller holds can take effect after its call has failed. An attach then leaves a lease that needs `--force`.
 
 **Tests.** `ClientConnectionTest.RequestThatHasTimedOutIsNotDeliveredLater`, `LeasesTest.DelayedForcedAttachFencesNoLaterHolder` and `ForcedAttachTest`.

@@ -1,6 +1,6 @@
 # A failed start dropped the saved vhost-user sessions
 
-Script: `failed_start_drops_session`. Found by a model that tested the connectors.
+Scripts: `failed_start_drops_session`, and `crash_during_start_drops_session`, which is not fixed. Found by models that tested the connectors.
 
 **How it showed.** Under systemd, each start of the agent failed because `nbd_listen` was in use. After 28 to 170 starts a paused guest lost its connection,
 and never got its disk back.
@@ -11,4 +11,4 @@ save itself at the stop.
 **Fix.** It saves the handled messages and then the rest. It has no cost. Saving at once after the take would also cover a kill in the milliseconds of the
 restoration, but a session whose messages crash the agent would then crash every later one, and stop all the host's volumes.
 
-**Test.** `SessionStoreTest.SessionOutlastsStopsAtEachPointOfItsRestoration`.
+**Tests.** `SessionStoreTest.SessionOutlastsStopsAtEachPointOfItsRestoration`. `SessionOutlastsAKillDuringItsRestoration` is the expected failure.

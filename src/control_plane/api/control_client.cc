@@ -36,15 +36,21 @@ Error decode_error(const HttpResponse& response) {
                       response.status)};
 }
 
-// No attachment of the volume has a later epoch. The attach itself reports any refusal.
-std::optional<LeaseEpoch> find_last_epoch(ControlClient& client, const AttachRequest& request) try {
-  const VolumeInfo volume = request.expected_volume_id
-                                ? client.get_volume(*request.expected_volume_id)
-                                : client.get_volume(request.volume_name);
-  return std::max({volume.lease_epoch, volume.standby_attach_epoch.value_or(LeaseEpoch{})});
-} catch (const Error& error) {
-  if (error.get_code() == StatusCode::kUnavailable) throw;
-  return std::nullopt;
+// Limits a forced attach to the attachments that exist now. The attach itself reports any refusal.
+AttachRequest limit_forced_attach(ControlClient& client, AttachRequest request) {
+  try {
+    const VolumeInfo volume = request.expected_volume_id
+                                  ? client.get_volume(*request.expected_volume_id)
+                                  : client.get_volume(request.volume_name);
+    request.expected_volume_id = volume.volume_id;
+    request.attach_epoch_max =
+        std::max(volume.lease_epoch, volume.standby_attach_epoch.value_or(LeaseEpoch{}));
+  } catch (const Error& error) {
+    if (error.get_code() == StatusCode::kUnavailable) throw;
+    // A snapshot has a record only while it is attached.
+    if (error.get_code() == StatusCode::kNotFound) request.is_forced = false;
+  }
+  return request;
 }
 
 }  // namespace
@@ -350,15 +356,14 @@ wire::Lease ControlClient::attach_volume(AttachRequest request) {
   if (!request.request_id) request.request_id = generate_request_id();
   if (!request.is_forced || request.expected_lease_epoch)
     return transport_->post_json<wire::Lease>(kAttachPath, request);
-  request.attach_epoch_max = find_last_epoch(*this, request);
-  while (true) {
+  for (AttachRequest attempt = limit_forced_attach(*this, request);;) {
     try {
-      return transport_->post_json<wire::Lease>(kAttachPath, request);
+      return transport_->post_json<wire::Lease>(kAttachPath, attempt);
     } catch (const Error& error) {
       if (error.get_code() != StatusCode::kConflict) throw;
       // Another attach may have come first. The same request_id never takes a lease twice.
-      const std::optional<LeaseEpoch> epoch = find_last_epoch(*this, request);
-      if (std::exchange(request.attach_epoch_max, epoch) == epoch) throw;
+      const AttachRequest failed = std::exchange(attempt, limit_forced_attach(*this, request));
+      if (encode_json(attempt) == encode_json(failed)) throw;
     }
   }
 }

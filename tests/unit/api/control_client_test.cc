@@ -87,6 +87,24 @@ TEST(ForcedAttachTest, ConflictIsRepeatedWithTheSameIdOnlyWhileTheEpochChanges) 
   EXPECT_EQ(first.request_id, second.request_id);
 }
 
+TEST(ForcedAttachTest, OnlyARecordThatWasReadIsForced) {
+  VolumeInfo volume;
+  volume.volume_id = VolumeId{7};
+  const std::array responses{http::Response{404, R"({"code": "not_found", "message": "none"})"},
+                             http::Response{409, R"({"code": "conflict", "message": "refused"})"},
+                             http::Response{200, encode_json(volume)}, http::Response{200, "{}"}};
+  std::size_t response_count = 0;
+  MockController controller([&] { return responses.at(response_count++); });
+  ControlClient client({{controller.get_url()}, "token"});
+  client.attach_volume({.volume_name = "a@first", .holder = "host", .is_forced = true});
+
+  const std::vector<std::string> requests = controller.get_requests();
+  EXPECT_FALSE(decode_json<AttachRequest>(requests.at(1)).is_forced);
+  const auto second = decode_json<AttachRequest>(requests.at(3));
+  EXPECT_TRUE(second.is_forced);
+  EXPECT_EQ(second.expected_volume_id, volume.volume_id);
+}
+
 TEST(ControlClientTest, SilentControllerIsSkippedWithoutTheAttemptTimeout) {
   const auto silent = test::open_loopback_listener();  // It never accepts a connection.
   const std::string silent_url = test::get_loopback_url(reactor::get_local_port(silent));

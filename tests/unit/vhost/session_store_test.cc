@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include "support/known_issue.h"
 #include "unit/vhost/export_fixture.h"
 
 namespace keel::vhost {
@@ -81,6 +82,11 @@ TEST_F(SessionStoreTest, SessionOutlastsStopsAtEachPointOfItsRestoration) {
     for (int index = 0; index < iteration_count; ++index) reactor.run_once(0s);
   }
   EXPECT_EQ(wait_for(submit(Operation::kWrite, 0, 512, /*queue_index=*/1)), StatusCode::kOk);
+}
+
+TEST_F(SessionStoreTest, SessionOutlastsAKillDuringItsRestoration) {
+  restart_export();
+  test::expect_known_issue([this] { EXPECT_TRUE(is_saved()); });
 }
 
 TEST_F(SessionStoreTest, StoppedQueueStaysStopped) {
