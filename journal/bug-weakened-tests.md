@@ -85,4 +85,5 @@ schedule that was to detect it. None of them was a bug of the product.
 
 Six mutations take between 1,600 and 4,000 random seeds. `volatile_promise`, `swap_pair_member`,
 `replay_ignores_open_count`, `rollback_to_single_copy` and `replayed_rollback_lacks_its_uncreated_members` got directed
-tests too, and `restore_keeps_backup_members` had one. They stay assigned to the seeds, because they measure the simulator.
+tests too, and `restore_keeps_backup_members` had one. They stay assigned to the seeds, because they measure the
+simulator, except for `replayed_rollback_lacks_its_uncreated_members`: it survived 6,500 seeds of a later commit.
