@@ -6,6 +6,15 @@ namespace {
 // A shorter replacement_timeout only starts rebuilds early, which is reversible.
 constexpr Duration kGiveUpTimeoutMin = 1min;
 
+// A delayed heartbeat of an earlier process lacks the later stores. Only a process that runs can
+// reach the generation that the controller has issued to it.
+bool has_listed_all_stores(const NodeRecord& node) {
+  return node.offline_shards.empty() &&
+         std::ranges::all_of(node.stores, [](const StoreRecord& store) {
+           return store.heartbeat.generation >= store.first_generation;
+         });
+}
+
 bool is_given_up(const Context& context, const Member& member) {
   if (member.is_lost) return true;
   const StoreEntry& store = context.state.get_store(member.store_id);
@@ -14,7 +23,7 @@ bool is_given_up(const Context& context, const Member& member) {
   if (member.is_given_up || store.node_state == api::NodeState::kRemoved) return true;
   // The store was formatted or removed from the configuration, unless an offline shard may have it.
   const NodeEntry* const node = context.state.find_node(store.node_name);
-  if (!store.is_current && node != nullptr && node->record.offline_shards.empty()) return true;
+  if (!store.is_current && node != nullptr && has_listed_all_stores(node->record)) return true;
   return context.has_timed_out(store.heartbeat_time,
                                std::max(context.policy.replacement_timeout, kGiveUpTimeoutMin));
 }
