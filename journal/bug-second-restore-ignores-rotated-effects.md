@@ -12,6 +12,8 @@ the later backup had changed. It still counted them as covering all earlier line
 
 The first fix also replayed the checkpoints if the first restore had had complete logs. A model that tested it found that this revived
 deleted volumes, and with stale logs replaced a live one (`second_restore_revives_rolled_back_volume`). That part was undone.
+The checkpoint at the end of the first restore then covered the lines from before it, which a replaced machine lacks
+(`second_restore_misses_lost_logs`, from the same model). It now follows the last line that the first restore has replayed.
 
 Replaying only the volumes that have changed since the first restore was rejected. A restarted controller knows only when a
 record was last written, and the repairs after a restore write them all.

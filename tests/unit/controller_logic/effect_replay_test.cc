@@ -60,6 +60,15 @@ TEST_F(SecondRestoreTest, RotatedLinesAreReportedWhateverLogsTheFirstRestoreHad)
   }
 }
 
+TEST_F(SecondRestoreTest, MissingLinesFromBeforeTheFirstRestoreAreReported) {
+  write_log(Revision{120});
+  replay_log();
+  EXPECT_THAT(problems, ElementsAre(HasSubstr("revisions 101 to 120")));
+  log.push_back({.previous_revision = kOlderBackupRevision, .revision = Revision{120}});
+  replay_log();
+  EXPECT_THAT(problems, IsEmpty());
+}
+
 // The later backup lacks the volume, because it was deleted before that backup.
 TEST_F(SecondRestoreTest, CheckpointRevivesNoVolumeThatTheLaterBackupLacks) {
   write_log(Revision{90});

@@ -49,7 +49,7 @@ std::optional<Effects> EffectTracker::apply_writes(Revision revision, const Tran
   revision_ = revision;
   Effects effects{reported_revision_, revision, apply_volume_writes(writes)};
   for (const Write& write : writes) apply_other_record(write.record, effects);
-  if (was_restoring) return make_checkpoint(Revision{});
+  if (was_restoring) return make_checkpoint(restore_.complete_revision.value_or(Revision{}));
   if (reported_revision_ == Revision{}) return make_checkpoint();
   if (!effects.has_change() && !is_periodic) return std::nullopt;
   if (is_periodic) effects.generations = list_generations();

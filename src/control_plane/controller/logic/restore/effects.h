@@ -37,7 +37,7 @@ struct Effects {
   std::vector<DrainEffect> drains{};
   std::string database_id{};  // See IdentityRecord.
   // In the checkpoint of a restored database: no effect lies between this
-  // revision and `revision`. It is zero at the end of that restore.
+  // revision and `revision`. At the end of the restore, it is its complete_revision or zero.
   std::optional<Revision> preceding_revision{};
 
   bool is_checkpoint() const { return previous_revision == Revision{}; }
