@@ -26,6 +26,24 @@ class RebuildSpaceTest : public PlannerTest {
     return get_store(node_index)
         .booking.get_witness_bytes({.replica_domains = {get_store(0).domain_id}});
   }
+  void set_capacity(std::size_t node_index, std::uint64_t capacity_bytes) {
+    nodes[node_index].stores[0].capacity_bytes = capacity_bytes;
+    send_new_report(node_index);
+  }
+  void take_first_store_offline() {
+    const Endpoint endpoint = std::exchange(nodes[0].stores, {}).at(0).endpoint;
+    nodes[0].offline_shards = {{.cause = api::OfflineCause::kFailed, .endpoint = endpoint}};
+    send_heartbeat(0);
+  }
+  // Creates a volume whose members are on the nodes with `node_indexes`, in the order of the slots.
+  void create_placed_volume(const std::string& name, std::uint64_t size_bytes,
+                            std::array<std::size_t, wire::kMemberCount> node_indexes) {
+    VolumeRecord volume =
+        create_volume({.name = name, .size_bytes = size_bytes, .stripe_count = 1});
+    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+      volume.stripes[0].members[slot].store_id = get_store(node_indexes[slot]).get_id();
+    ASSERT_TRUE(commit_transaction({state.make_write(std::move(volume))}));
+  }
   void finish_repairs(int round_count) {
     for (; round_count > 0; --round_count)
       for (const wire::Lease& lease : run_planner(1s)) finish_repair(lease);
@@ -107,15 +125,25 @@ TEST_F(RebuildSpaceTest, ResizeIgnoresAMissingMember) {
 TEST_F(RebuildSpaceTest, ResizeRespectsTheLimitOfAnOfflineStore) {
   add_nodes(3);
   create_small_volume("a");
-  nodes[0].stores[0].capacity_bytes = 2 * kGiB;
-  send_new_report(0);
-  const Endpoint endpoint = std::exchange(nodes[0].stores, {}).at(0).endpoint;
-  nodes[0].offline_shards = {{.cause = api::OfflineCause::kFailed, .endpoint = endpoint}};
-  send_heartbeat(0);
+  set_capacity(0, 2 * kGiB);
+  take_first_store_offline();
   VolumeRecord resized = state.get_volume("a");
   resized.size_bytes *= 4;
   const Context context = get_context();
   EXPECT_ERROR(Placer{context}.refit_volume(state.get_volume("a"), resized), kInsufficientCapacity,
+               "node-0");
+}
+
+TEST_F(RebuildSpaceTest, SnapshotAndCloneRespectTheLimitOfAnOfflineStore) {
+  add_nodes(3);
+  create_placed_volume("a", kGiB, {1, 2, 0});
+  set_capacity(0, 2 * kGiB);
+  take_first_store_offline();
+  const Context context = get_context();
+  VolumeRecord volume = state.get_volume("a");
+  EXPECT_ERROR(Placer{context}.place_clone(volume), kInsufficientCapacity, "a clone starts on");
+  volume.stripes[0].snapshot_block_count = kGiB / kBlockBytes;
+  EXPECT_ERROR(Placer{context}.admit_snapshot(state.get_volume("a"), volume), kInsufficientCapacity,
                "node-0");
 }
 

@@ -41,6 +41,17 @@ TEST_F(RecoverySettingsTest, AReservationThatDoesNotFitIsRefusedWithTheNumbers) 
   update_settings({.reservation_percent = 20});
 }
 
+TEST_F(RecoverySettingsTest, AReservationMustAlsoFitOfflineStores) {
+  reserve_iops(100'000);
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const Endpoint endpoint = std::exchange(nodes[index].stores, {}).at(0).endpoint;
+    nodes[index].offline_shards = {{.cause = api::OfflineCause::kFailed, .endpoint = endpoint}};
+    send_heartbeat(index);
+  }
+  EXPECT_THAT([&] { update_settings({.reservation_percent = 30, .limit_percent = 50}); },
+              throws_error(StatusCode::kInsufficientCapacity, "needs 60000 IOPS on shard 0"));
+}
+
 TEST_F(RecoverySettingsTest, AdmissionOfAVolumeCountsTheNewReservation) {
   update_settings({.reservation_percent = 50, .limit_percent = 50});
   EXPECT_THAT([&] { reserve_iops(70'000); },

@@ -6,6 +6,11 @@
 
 namespace keel::controller {
 
+// Returns whether admission checks the store's limits. An offline store may return with its
+// members, so only one that no node has reported is exempt, such as the placeholder
+// kMissingStoreId.
+inline bool has_known_capacity(const StoreEntry& store) { return !store.node_name.empty(); }
+
 std::uint64_t get_recovery_iops(const Context& context, const StoreEntry& store);
 // Includes the recovery reservation.
 std::uint64_t get_booked_iops(const Context& context, const StoreEntry& store);

@@ -7,7 +7,6 @@
 #include "common/base/geometry.h"
 #include "common/config/units.h"
 #include "control_plane/controller/logic/repair/full_members.h"
-#include "control_plane/controller/logic/restore/volume_verification.h"
 #include "keel/status.h"
 
 namespace keel::controller {
@@ -193,7 +192,8 @@ void Placer::require_reclaimed_space(const VolumeRecord& volume) {
       const StoreEntry& store = *target.store;
       const std::uint64_t bytes = target.get_booking().get_base_bytes();
       const std::uint64_t released_bytes = store.released_space.get_bytes(context_.now);
-      if (store.is_current && released_bytes > 0 && bytes > store.booking.get_base_bytes() &&
+      if (has_known_capacity(store) && released_bytes > 0 &&
+          bytes > store.booking.get_base_bytes() &&
           bytes + released_bytes > get_bookable_bytes(context_.policy, store)) {
         throw Error(StatusCode::kBusy,
                     fmt::format("volume \"{}\" needs space that node \"{}\" is "
@@ -209,7 +209,7 @@ void Placer::require_space(const VolumeRecord& volume, std::string_view purpose)
   for (const StripeRecord& stripe : volume.stripes) {
     context_.state.visit_demands(volume, stripe, [&](StoreId store_id, const Demand&) {
       const Target& target = get_target(store_id);
-      if (!target.store->is_current || !exceeds_bytes(target)) return;
+      if (!has_known_capacity(*target.store) || !exceeds_bytes(target)) return;
       using config::format_size;
       refuse_volume(
           context_, volume,
@@ -232,9 +232,7 @@ void Placer::refit_volume(const VolumeRecord& previous, VolumeRecord& volume) {
 
 void Placer::move_excess_members(VolumeRecord& volume) {
   const auto is_exceeded = [&](const Target& target) {
-    // The placeholder has no capacity. Any other store may return with its members.
-    return target.store != context_.state.find_store(kMissingStoreId) &&
-           (exceeds_iops(target) || exceeds_bytes(target));
+    return has_known_capacity(*target.store) && (exceeds_iops(target) || exceeds_bytes(target));
   };
   // Replicas go first, because a witness adds to a booking only if it is in the worst domain.
   for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/base/geometry.h"
+#include "control_plane/controller/logic/placement/capacity.h"
 #include "keel/status.h"
 
 namespace keel::controller {
@@ -26,7 +27,8 @@ void require_capacity(const ClusterState& state, std::uint64_t reservation_perce
     const StoreEntry& store = state.get_store(store_id);
     const std::uint64_t capacity_iops = store.record.heartbeat.capacity_iops;
     const std::uint64_t recovery_iops = get_share(capacity_iops, reservation_percent);
-    if (!store.is_current || store.booking.get_iops() + recovery_iops <= capacity_iops) continue;
+    if (store.booking.get_iops() + recovery_iops <= capacity_iops || !has_known_capacity(store))
+      continue;
     throw Error(
         StatusCode::kInsufficientCapacity,
         fmt::format("reservation_percent={} needs {} IOPS on shard {} of node \"{}\", where "
