@@ -6,6 +6,8 @@
 #include <deque>
 #include <vector>
 
+#include "support/known_issue.h"
+
 namespace keel::shard {
 namespace {
 
@@ -114,6 +116,24 @@ TEST_F(PullPacerTest, SlowSourceLeavesTheReservationToAnother) {
   }
   EXPECT_GE(slow_source.get_block_count() + healthy_source.get_block_count(),
             10 * kReservationIops);
+}
+
+// The slow link passes 1 Mbit/s, so its pulls occupy the shared window for seconds.
+TEST_F(PullPacerTest, VerySlowSourceLeavesTheReservationToAnother) {
+  constexpr std::uint64_t kReservationIops = 3000;
+  timers.set_time(TimePoint{1s});
+  pacer.set_rate(2 * kReservationIops);
+  pacer.set_reservation(kReservationIops);
+  const LinkSource slow_source{timers, pacer, 1, /*block_time=*/33ms, /*pull_count=*/24};
+  const LinkSource healthy_source{timers, pacer, 2, /*block_time=*/4us, /*pull_count=*/8};
+  for (Duration time = 1s; time < 11s; time += 100us) {
+    timers.set_time(TimePoint{time});
+    timers.run_due_timers(100);
+  }
+  test::expect_known_issue([&] {
+    EXPECT_GE(slow_source.get_block_count() + healthy_source.get_block_count(),
+              10 * kReservationIops);
+  });
 }
 
 }  // namespace
