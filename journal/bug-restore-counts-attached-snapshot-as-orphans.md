@@ -10,8 +10,9 @@ space that was free, and `discard-orphans` would have deleted real orphans with 
 **Fix.** The backup and the effect log name the readers, and the restore deletes their members before it finishes.
 
 Deleting every unwritten clone's members would need no record, but a lost clone may be the last owner of a deleted
-snapshot's blocks. A reader's claim would do without logs, but `finish-restore` does not wait for it.
+snapshot's blocks. A reader's claim alone would not do, because `finish-restore` does not wait for it.
 
-**Cost.** A snapshot's attach waits for the effect log. Without that log, a reader that the backup lacks still leaves orphans.
+**Cost.** A snapshot's attach waits for the effect log. Without that log, only a reader's claim names it:
+see [the later fix](bug-restore-without-logs-orphans-readers.md).
 
 **Test.** `test_restore_readers.py`.

@@ -1128,6 +1128,34 @@ TEST_F(RestoreTest, SnapshotsComeFromTheNewestMembersAndNoIdIsIssuedTwice) {
   EXPECT_GT(volume.last_snapshot_id, SnapshotId{1000});
 }
 
+TEST_F(RestoreTest, ClaimOfAReaderDeletesItsMembersWithoutLogs) {
+  const wire::Lease lease = reach_epoch();
+  // Returns the claim of a volume that the backup lacks, and adds one member of it.
+  const auto add_read_only_lease = [&](std::size_t node_index, bool is_authentic) {
+    wire::Lease reader = lease;
+    wire::StripeGrant& grant = reader.stripes[0];
+    grant.capability.volume_id = reader.volume_id = VolumeId{node_index + 1};
+    grant.capability.is_read_only = is_authentic;
+    grant.signature = wire::sign_capability(get_context().cluster_secret, grant.capability);
+    grant.capability.is_read_only = true;
+    add_member(node_index, kReplica, 1, 1);
+    nodes[node_index].inventories[0].entries.back().record.volume_id = reader.volume_id;
+    return reader;
+  };
+  restore_backup();
+  add_members_of(lease);
+  const wire::Lease reader = add_read_only_lease(0, /*is_authentic=*/true);
+  const wire::Lease forged_reader = add_read_only_lease(1, /*is_authentic=*/false);
+  EXPECT_EQ(send_claim(reader).claim_error, "");
+  EXPECT_NE(send_claim(forged_reader).claim_error, "");
+  finish_restore();
+
+  EXPECT_THAT(state.get_orphans().list_volume_records(reader.volume_id), testing::IsEmpty());
+  EXPECT_EQ(state.get_orphans().list_volume_records(forged_reader.volume_id).size(), 1);
+  EXPECT_TRUE(send_claim(reader).is_fenced);
+  EXPECT_THAT(state.get_logged_volumes(), testing::IsEmpty());
+}
+
 // An earlier restore has given the holder an id of which no member has a snapshot.
 TEST_F(RestoreTest, NextSnapshotIdIsAboveTheOneThatTheHolderKnows) {
   wire::Lease lease = reach_epoch();

@@ -189,6 +189,18 @@ Transaction plan_volume_recovery(const Context& context, const api::HolderReport
   return transaction;
 }
 
+// A reader is fenced, so its claim supplies only its volume_id, as the effect log does. The restore
+// deletes its members, which would otherwise become orphans.
+Transaction plan_reader_claim(const ClusterState& state, VolumeId volume_id) {
+  const std::string key = get_logged_volume_key(volume_id);
+  // The verification deletes these records, and a reader repeats its claim until the restore ends.
+  if (state.get_restore().phase != api::RestorePhase::kCollecting ||
+      state.get_logged_volumes().contains(key))
+    return {};
+  return {state.make_write(key, LoggedVolumeRecord{.volume_id = volume_id, .is_reader = true}),
+          state.make_write(kRestoreKey, state.get_restore())};
+}
+
 // A standby's last grants may have settings and members that are long out of date, so it claims
 // only its role. They are signed only if it has had the lease. Only a restore accepts the claim,
 // because `keel host release` cannot end a standby that no record names.
@@ -272,9 +284,13 @@ Transaction plan_claims(const Context& context, std::span<const api::HolderRepor
         find_claim_error(context, *claim) || !volume_ids.insert(claim->volume_id).second)
       continue;
     const wire::Capability& capability = claim->stripes.front().capability;
-    if (capability.is_read_only) continue;  // The reader of a snapshot is fenced.
+    if (capability.is_read_only) {
+      if (Transaction writes = plan_reader_claim(state, claim->volume_id); !writes.empty())
+        return writes;
+      continue;
+    }
     const VolumeRecord* volume = state.find_volume(claim->volume_id);
-    // So is a former holder of a volume that was deleted or rolled back before the backup.
+    // A former holder of a volume that was deleted or rolled back before the backup is fenced.
     if (volume == nullptr && capability.issued_revision <= state.get_restore().backup_revision)
       continue;
     if (volume == nullptr) return plan_volume_recovery(context, report);
