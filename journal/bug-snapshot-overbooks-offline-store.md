@@ -13,5 +13,5 @@ clones and rollbacks, the space that a store is still freeing, and the IOPS of t
 
 **Cost.** The limits of a disk that never returns apply until its members are replaced, as those of a dead node always did.
 
-**Tests.** `RebuildSpaceTest.SnapshotAndCloneRespectTheLimitOfAnOfflineStore` and `RecoverySettingsTest.AReservationMustAlsoFitOfflineStores`.
-The check of the space that is being freed has no test with an offline store.
+**Tests.** `RebuildSpaceTest.SnapshotAndCloneRespectTheLimitOfAnOfflineStore` and `ResizeWaitsForTheSpaceThatAnOfflineStoreHasToFree`,
+and `RecoverySettingsTest.AReservationMustAlsoFitOfflineStores`.

@@ -1,6 +1,7 @@
 // A node fails in a cluster whose space is fully booked.
 
 #include "control_plane/controller/logic/restore/volume_verification.h"
+#include "support/known_issue.h"
 #include "unit/controller_logic/planner_fixture.h"
 
 namespace keel::controller {
@@ -43,6 +44,14 @@ class RebuildSpaceTest : public PlannerTest {
     for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
       volume.stripes[0].members[slot].store_id = get_store(node_indexes[slot]).get_id();
     ASSERT_TRUE(commit_transaction({state.make_write(std::move(volume))}));
+  }
+  void expect_space_for_outage() {
+    for (std::size_t index = 1; index < nodes.size(); ++index) {
+      const StoreEntry& store = get_store(index);
+      EXPECT_LE(store.booking.get_base_bytes() + get_outage_bytes(index),
+                get_bookable_bytes(policy, store))
+          << store.node_name;
+    }
   }
   void finish_repairs(int round_count) {
     for (; round_count > 0; --round_count)
@@ -145,6 +154,52 @@ TEST_F(RebuildSpaceTest, SnapshotAndCloneRespectTheLimitOfAnOfflineStore) {
   volume.stripes[0].snapshot_block_count = kGiB / kBlockBytes;
   EXPECT_ERROR(Placer{context}.admit_snapshot(state.get_volume("a"), volume), kInsufficientCapacity,
                "node-0");
+}
+
+TEST_F(RebuildSpaceTest, ResizeWaitsForTheSpaceThatAnOfflineStoreHasToFree) {
+  add_nodes(3);
+  create_placed_volume("a", kGiB, {0, 1, 2});
+  create_placed_volume("large", 100 * kGiB, {0, 1, 2});
+  set_capacity(0, 128 * kGiB);
+  take_first_store_offline();
+  const VolumeId volume_id = state.get_volume("large").volume_id;
+  execute_plan([&](const Context& context) { return plan_delete(context, volume_id); });
+  VolumeRecord resized = state.get_volume("a");
+  resized.size_bytes = 100 * kGiB;
+  const Context context = get_context();
+  EXPECT_ERROR(Placer{context}.refit_volume(state.get_volume("a"), resized), kBusy, "node-0");
+}
+
+TEST_F(RebuildSpaceTest, RebuildSparesAWitnessWhoseReplicaFitsNoStore) {
+  policy.is_rebalancing = false;
+  add_nodes(4);
+  create_placed_volume("large", 190 * kGiB, {0, 1, 2});
+  create_placed_volume("small", 150 * kGiB, {0, 1, 3});
+  set_capacity(2, 256 * kGiB);
+  set_capacity(3, 180 * kGiB);
+  expect_bookings_within_capacity();
+  remove_first_node();
+  finish_repairs(20);
+  expect_space_for_outage();
+  // Each copy now frees the witness whose space the other one takes.
+  set_capacity(3, 256 * kGiB);
+  repair_until([&] { return get_store(0).booking.get_replica_count() == 0; });
+}
+
+// Node 2 takes a copy because the replica of "a" fits another store, but later copies fill those.
+TEST_F(RebuildSpaceTest, LaterCopiesLeaveRoomForTheReplicaOfAnOverbookedWitness) {
+  policy.is_rebalancing = false;
+  add_nodes(5);
+  create_placed_volume("c", 100 * kGiB, {0, 1, 3});
+  create_placed_volume("d", 100 * kGiB, {0, 1, 3});
+  create_placed_volume("a", 190 * kGiB, {0, 1, 2});
+  create_placed_volume("b", 190 * kGiB, {0, 1, 4});
+  set_capacity(1, 640 * kGiB);
+  for (const std::size_t index : {2, 3, 4}) set_capacity(index, 240 * kGiB);
+  expect_bookings_within_capacity();
+  remove_first_node();
+  finish_repairs(20);
+  test::expect_known_issue([&] { expect_space_for_outage(); });
 }
 
 TEST_F(RebuildSpaceTest, SilentDrainingNodeOverbooksOnlyAfterTheReplacementTimeout) {

@@ -7,6 +7,7 @@
 #include "common/base/geometry.h"
 #include "common/config/units.h"
 #include "control_plane/controller/logic/repair/full_members.h"
+#include "control_plane/controller/logic/repair/replacement.h"
 #include "keel/status.h"
 
 namespace keel::controller {
@@ -336,7 +337,15 @@ std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
   const bool may_overbook = is_urgent && find_target(search, is_admitted) == nullptr;
   const auto has_capacity = [&](const Target& option) {
     if (excluded_store_ids.contains(option.store->get_id())) return false;
-    return may_overbook ? has_space(option) && fits_copy(option) : is_admitted(option);
+    if (!may_overbook) return is_admitted(option);
+    // A store with a running copy is not ready for this one unless it spares its witnesses, so the
+    // search of its members can wait.
+    return has_space(option) && fits_copy(option) &&
+           (slot == wire::kWitnessSlot || option.incoming_rebuild_count > 0 ||
+            spares_witnesses(option) ||
+            option.get_booking().get_base_bytes() + search.demand.bytes - get_freed_bytes(option) +
+                    sum_retained_witness_bytes(*option.store) <=
+                get_rebuildable_bytes(context_.policy, *option.store));
   };
   const auto is_ready = [&](const Target& option) {
     return can_receive_copy(option, slot) && has_capacity(option) &&
@@ -375,6 +384,45 @@ std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
                           other.change_booking().add_failover_loads(demand);
                         });
   return count_copy(stripe, slot, *target);
+}
+
+std::uint64_t Placer::sum_retained_witness_bytes(const StoreEntry& store) {
+  const ClusterState& state = context_.state;
+  std::map<StoreId, std::uint64_t> planned_bytes;
+  const auto plan_rebuild = [&](const VolumeRecord& volume, const StripeRecord& stripe,
+                                std::uint32_t slot) {
+    const DomainId source_domain = state.get_store(stripe.members[1 - slot].store_id).domain_id;
+    const std::uint64_t replica_bytes = get_demand(volume, stripe, slot).bytes;
+    for (const StoreId store_id : state.get_store_ids()) {
+      const StoreEntry& option = state.get_store(store_id);
+      if (!is_active(option) || option.domain_id == source_domain ||
+          option.domain_id == store.domain_id)
+        continue;
+      // A lost member's own store has booked it already.
+      if (store_id == stripe.members[slot].store_id) return true;
+      if (get_booking(option).get_base_bytes() + planned_bytes[store_id] + replica_bytes <=
+              get_rebuildable_bytes(context_.policy, option) &&
+          has_space_for_copy(state, option, volume, stripe, slot)) {
+        planned_bytes[store_id] += replica_bytes;
+        return true;
+      }
+    }
+    return false;
+  };
+  std::uint64_t retained_bytes = 0;
+  for (const auto& [member_id, record] : store.members) {
+    const VolumeRecord& volume = *state.find_volume(record.volume_id);
+    const StripeRecord& stripe = volume.stripes[record.stripe_index];
+    if (stripe.members[wire::kWitnessSlot].member_id != member_id) continue;
+    const auto is_lost = [&](std::uint32_t slot) {
+      return get_member_urgency(context_, stripe.members[slot]) == Urgency::kLoss;
+    };
+    if (is_lost(0) == is_lost(1)) continue;  // The witness takes no writes.
+    const std::uint32_t slot = is_lost(0) ? 0 : 1;
+    if (!stripe.is_replacing(slot) && !plan_rebuild(volume, stripe, slot))
+      retained_bytes += get_demand(volume, stripe, wire::kWitnessSlot).failover_bytes;
+  }
+  return retained_bytes;
 }
 
 void Placer::visit_added_failovers(const VolumeRecord& volume, const StripeRecord& stripe,

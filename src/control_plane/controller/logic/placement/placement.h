@@ -133,6 +133,9 @@ class Placer {
   Target& get_target(StoreId store_id);
   bool has_free_iops(const Target& target, const Demand& demand) const;
   bool has_free_bytes(const Target& target, const Demand& demand, std::uint64_t freed_bytes) const;
+  // Returns the failover space of the store's witnesses that no rebuild will free, because their
+  // lost replicas do not fit the other stores together.
+  std::uint64_t sum_retained_witness_bytes(const StoreEntry& store);
   // Calls visitor(target, demand) for each other member that gains a failover load if the member in
   // `slot` goes to `store`. `demand` has only the added domain.
   void visit_added_failovers(const VolumeRecord& volume, const StripeRecord& stripe,
