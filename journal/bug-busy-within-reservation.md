@@ -9,7 +9,7 @@ got `busy`.
 **Cause.** The detector counted the time for which a reply lay in the socket as a queue.
 
 **Fix.** It leaves out gaps of over 2 ms between polls. A program that sleeps in `keel_wait` on a very slow shard has such
-gaps too, so the queue time that the shard reports counts in any case.
+gaps too, so the queue time that the shard reports counts in any case, as does [a queue in the network](bug-overload-without-busy.md).
 
 **Appends to one block still get `busy`.** The script's second mode appends records of 64 bytes at the same rate, and 14 to 16% were
 refused. Each record [waits for the previous one](bug-bursts-miss-budget-beside-aggressors.md#on-simulated-time), so a

@@ -8,8 +8,6 @@ namespace keel::client {
 namespace {
 
 constexpr unsigned kHoldersPerPollMax = 128;
-// A shard that works off a queue replies more often than this, and each reply ends a wait.
-constexpr Duration kPollGapMax = 2ms;
 
 class PollingEngine final : public Engine {
  public:
@@ -26,8 +24,7 @@ class PollingEngine final : public Engine {
   // Leases rely on this order. What a completion callback submits and what a reply reveals is acted
   // on in the next poll, so with a time that was read after it, even if the process was paused.
   bool poll(TimePoint now) override {
-    if (const Duration gap = now - context_.core.get_time(); gap > kPollGapMax)
-      context_.unpolled_time += gap;
+    context_.poll_gaps.record_gap(now - context_.core.get_time());
     bool has_worked = context_.core.run_timers(now);
     while (!context_.woken_pipelines.empty())
       take_front(context_.woken_pipelines).schedule_next_slice();

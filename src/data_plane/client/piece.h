@@ -25,7 +25,7 @@ struct PendingRequest : ListNode<PendingRequest> {
   std::unique_ptr<AllocationMap> allocation_map;      // kBlockStatus only
   const wire::BaseSnapshot* base_snapshot = nullptr;  // See Request::base_snapshot_id.
   RequestTimeline timeline;
-  Duration arrival_unpolled_time{};  // EngineContext::unpolled_time at its arrival.
+  Duration arrival_unpolled_time{};  // PollGaps::get_total() at its arrival.
 };
 
 class Piece;

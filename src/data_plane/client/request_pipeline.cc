@@ -343,7 +343,7 @@ void RequestPipeline::record_arrivals() {
   while (next != queued_.begin() && !std::prev(next)->timeline.has_arrived()) --next;
   for (; next != queued_.end(); ++next) {
     accounting_.record_arrival(next->timeline);
-    next->arrival_unpolled_time = context_.unpolled_time;
+    next->arrival_unpolled_time = context_.poll_gaps.get_total();
     next->is_conforming = arrival_curve_.record_request(
         count_blocks(layout, next->request), is_small(next->request), context_.core.get_time());
     if (next->is_conforming) context_.core.request_short_steps();
@@ -491,12 +491,18 @@ void RequestPipeline::update_backlog_limit(const PendingRequest& completed) {
                                 are_writes_blocked_ ? Duration{} : get_backlog().queue_time);
   backlog_limit_.record_completion(completed.backlog_block_count, age - failover_time, now);
   if (&oldest != &completed.timeline) return;
-  // A refusal would not shorten the wait for a program that polls rarely.
-  const Duration unpolled_time = context_.unpolled_time - completed.arrival_unpolled_time;
+  // A refusal would not shorten the wait for a program that polls rarely, but it would shorten a
+  // queue in the shard or in the network.
+  const PollGaps& gaps = context_.poll_gaps;
+  const Duration unpolled_time = gaps.get_total() - completed.arrival_unpolled_time;
+  const Duration network_queue_time = std::max<Duration>(
+      oldest.times.network - gaps.get_delay(completed.arrival_unpolled_time), Duration{});
   const Duration queue_time = estimate_queue_time(oldest, media_time_) - failover_time;
   standing_queue_.record_completion(
       request_count_, oldest.arrival_time,
-      std::max(queue_time - unpolled_time, std::min(queue_time, oldest.times.shard_queue)), now);
+      std::max(queue_time - unpolled_time,
+               std::min<Duration>(queue_time, oldest.times.shard_queue + network_queue_time)),
+      now);
 }
 
 void RequestPipeline::on_piece_completion(Piece& piece) {

@@ -180,6 +180,32 @@ TEST(BusyTest, VolumeWithinItsReservationIsSparedIfItsProgramPollsRarely) {
   client.wait_for_requests();
 }
 
+// The link carries less than a third of the load, and the shards have no queue.
+TEST(BusyTest, QueueInTheNetworkIsRefusedIfTheProgramPollsRarely) {
+  TestCluster cluster;
+  TestClient client{
+      cluster, TestCluster::make_lease(3, {.reservation_iops = 2500}), {.bounds_latency = true}};
+  cluster.network.set_options({.link_bytes_per_second = 5'000'000});
+  std::vector<TimePoint> submission_times;
+  for (std::uint64_t index = 0; index < 1000 * 6; ++index) {
+    if (client.submit(Operation::kWrite, index % 1000 * kChunkBytes, kBlockBytes).is_ok())
+      submission_times.push_back(cluster.loop.get_time());
+    if (index % 6 != 5) continue;
+    client.get_process().set_paused(false);
+    cluster.loop.run_for(20us);
+    client.get_process().set_paused(true);
+    cluster.loop.run_for(3ms);
+  }
+  client.get_process().set_paused(false);
+  client.wait_for_requests();
+  Duration longest_latency{};
+  for (std::size_t index = submission_times.size() / 2; index < submission_times.size(); ++index) {
+    longest_latency =
+        std::max(longest_latency, client.requests[index].completion_time - submission_times[index]);
+  }
+  EXPECT_LT(longest_latency / 1ms, 100);
+}
+
 // Appends bursts of 64 records of 64 bytes for 2 s. Each waits for the previous one of its block.
 Outcome append_records(Duration burst_interval) {
   TestCluster cluster;
