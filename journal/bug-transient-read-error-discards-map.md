@@ -39,7 +39,7 @@ that fetches its summary failed. That listing now reads no map page.
 |---|---|
 | Fail the store as soon as no superblock is readable | Safe, but 0.2 s of errors took the shard offline and started the rebuild of all its members |
 | Rely on the superblocks alone | Not built. One leg of a striped device can fail while they stay readable |
-| Let a checkpoint wait 30 s for each bad page | A dying disk would stall its log for minutes. It waits once |
+| Let a checkpoint wait 30 s for each bad page | A dying disk would stall its log for minutes. It waited once, which [lost other pages](bug-bad-sector-discards-other-pages.md) |
 | Report a discarded root up to the end of its key range | That is beyond the last block, and the repair listed for ever. Simulator seed 475 found it; the long waits were the first, wrong, guess |
 
 ## Cost

@@ -289,6 +289,8 @@ ShardReport ShardRunner::build_report() const {
                   .has_slow_device = device_->is_slow(),
                   .is_waiting_for_space =
                       device_->is_waiting_for_space() ? std::optional{true} : std::nullopt,
+                  .has_failing_device =
+                      store_->has_failing_device() ? std::optional{true} : std::nullopt,
               },
           .is_serving = shard_ != nullptr,
           .recovery_budget = recovery_budget_};

@@ -38,6 +38,7 @@ struct StoreHeartbeat {
   std::uint64_t overcommitted_iops = 0;  // The part of capacity_iops that the shard does not have.
   bool has_slow_device = false;          // See media::MonitoredDevice.
   std::optional<bool> is_waiting_for_space{};  // See io::Device. Absent means false.
+  std::optional<bool> has_failing_device{};    // See store::DeviceHealth. Absent means false.
 };
 
 // Shortens the lists of one of a node's `store_count` stores, so that neither the heartbeat nor the

@@ -35,7 +35,8 @@ KEEL_JSON_FIELDS(MemberDemand, member_id, demand_iops);
 KEEL_JSON_FIELDS(ReservedDemand, demand_iops, unmet_iops, served_iops, busiest_members);
 KEEL_JSON_FIELDS(StoreHeartbeat, store_id, generation, endpoint, capacity_iops,
                  replica_cost_percent, capacity_bytes, used_bytes, reconciled_revision, statistics,
-                 demand, overcommitted_iops, has_slow_device, is_waiting_for_space);
+                 demand, overcommitted_iops, has_slow_device, is_waiting_for_space,
+                 has_failing_device);
 KEEL_JSON_FIELDS(StoreGeneration, store_id, generation);
 KEEL_JSON_FIELDS(wire::StandbyInfo, attach_epoch, is_source, holder);
 KEEL_JSON_FIELDS(wire::AbsentMember, member_id, lease_epoch, last_sequence);

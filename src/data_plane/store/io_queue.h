@@ -66,6 +66,7 @@ class IoQueue {
   TimePoint get_oldest_request_time() const;
 
   const DeviceLoad& get_load() const { return load_; }
+  bool has_failing_device() const { return read_errors_.has_failing_device(); }
 
   // The device's size and its limit, as of the last update_size(), which returns whether they
   // changed.

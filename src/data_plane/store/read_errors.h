@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "data_plane/store/device_health.h"
 #include "data_plane/store/format.h"
 
 namespace keel::store {
@@ -11,11 +12,15 @@ namespace keel::store {
 // Tells a bad sector from a read error that may be temporary, by how long a block has failed.
 class ReadErrors {
  public:
-  explicit ReadErrors(Duration timeout) : timeout_(timeout) {}
+  explicit ReadErrors(Duration timeout) : timeout_(timeout), health_(timeout) {}
+
+  bool has_failing_device() const { return health_.is_failing(); }
 
   // Records a failed read of `address`. Returns false once its reads have failed for the timeout.
   bool record_failure(Address address, TimePoint now) {
-    const bool is_full = entries_.size() >= kEntryCountMax && !entries_.contains(address);
+    const bool is_new = !entries_.contains(address);
+    if (is_new) health_.record_unreadable_block(now);
+    const bool is_full = is_new && entries_.size() >= kEntryCountMax;
     Entry& entry =
         entries_.try_emplace(is_full ? kOverflowAddress : address, Entry{now}).first->second;
     // Two failures that are far apart do not show that the block failed in between.
@@ -41,6 +46,7 @@ class ReadErrors {
   };
 
   Duration timeout_;
+  DeviceHealth health_;
   absl::flat_hash_map<Address, Entry> entries_;
 };
 

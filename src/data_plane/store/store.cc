@@ -57,6 +57,7 @@ class DeviceStore final : public Store {
   std::uint64_t get_corrupt_page_count() const override {
     return store_.cache.get_corrupt_page_count() + verifier_.get_corrupt_page_count();
   }
+  bool has_failing_device() const override { return store_.io_queue.has_failing_device(); }
   std::vector<LostRange> take_lost_ranges() override {
     return std::exchange(store_.lost_ranges, {});
   }

@@ -127,14 +127,17 @@ bool TreeMerger::can_omit_trims(const Subtree& subtree, Key first_key, Key end_k
   return true;
 }
 
-Task TreeMerger::wait_for_page(BlockPointer pointer, VolumeId volume_id, PageCache::Pin& page) {
+Task TreeMerger::wait_for_page(BlockPointer pointer, VolumeId volume_id, PageCache::Pin& page,
+                               std::optional<Key> prefetch_key) {
   while (true) {
     while (page.is_loading()) co_await store_.runner.wait();
-    if (!page.has_temporary_error() || has_found_bad_sector_) break;
+    if (!page.has_temporary_error()) break;
     store_.page_retry_start = std::min(store_.page_retry_start, store_.io_queue.get_time());
     const TimePoint retry_time = store_.io_queue.get_time() + kPageRetryInterval;
     while (store_.io_queue.get_time() < retry_time) co_await store_.runner.wait_until(retry_time);
     page = store_.cache.load_map_page(pointer, volume_id);
+    if (prefetch_key)
+      co_await prefetcher_.load_leaves(*layer_, *prefetch_key, *bucket_, member_index_);
   }
   if (std::exchange(store_.page_retry_start, kNever) != kNever && !page.is_loaded())
     has_found_bad_sector_ = true;
@@ -165,6 +168,8 @@ Task TreeMerger::merge_page(Subtree& subtree, Key first_key) {
     old_page = store_.cache.load_map_page(subtree.entry.pointer, volume_id_);
     if (old_page.is_loading())
       co_await prefetcher_.load_leaves(*layer_, first_key, *bucket_, member_index_);
+    if (!old_page.is_loaded())
+      co_await wait_for_page(subtree.entry.pointer, volume_id_, old_page, first_key);
   }
   Buffer page;
   bool was_exclusive = false;
@@ -350,7 +355,8 @@ Task TreeMerger::collect_garbage() {
     pages[index] = store_.cache.load_map_page(subtrees[index].entry.pointer, VolumeId{});
   }
   for (std::size_t index = 0; index < count; ++index) {
-    if (!pages[index].is_loaded())
+    while (pages[index].is_loading()) co_await store_.runner.wait();
+    if (!pages[index].is_loaded() && !has_found_bad_sector_)
       co_await wait_for_page(subtrees[index].entry.pointer, VolumeId{}, pages[index]);
     const Duration cost = free_garbage_page(subtrees[index], pages[index]);
     co_await store_.runner.charge(cost);

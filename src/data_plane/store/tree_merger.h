@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "data_plane/store/leaf_prefetcher.h"
 
@@ -34,8 +35,10 @@ class TreeMerger {
   // it.
   Task copy_page(Subtree& subtree, Key first_key, PageCache::Pin& old_page, Buffer& page,
                  bool& was_exclusive);
-  // Waits until `page` has loaded, or has failed for a reason that is not temporary.
-  Task wait_for_page(BlockPointer pointer, VolumeId volume_id, PageCache::Pin& page);
+  // Waits until `page` has loaded, or has failed for a reason that is not temporary. Each retry
+  // also reads the leaves from `prefetch_key` on, so that their timeouts run concurrently.
+  Task wait_for_page(BlockPointer pointer, VolumeId volume_id, PageCache::Pin& page,
+                     std::optional<Key> prefetch_key = std::nullopt);
   Task merge_page(Subtree& subtree, Key first_key);
   Task merge_children(InteriorPage& page, unsigned child_level, Key first_key);
   Duration merge_leaf(LeafPage& page, Key first_key);
@@ -56,7 +59,8 @@ class TreeMerger {
   Components& store_;
   LeafPrefetcher prefetcher_{store_};
   std::deque<Address> replaced_pages_;
-  // The checkpoint has waited for a page in vain. It does so once, because writes may wait for it.
+  // The checkpoint has waited for a page in vain. Writes may wait for it, so it then waits for no
+  // garbage page, whose loss only leaks space.
   bool has_found_bad_sector_ = false;
   // Of the member that is being merged.
   Bucket* bucket_ = nullptr;

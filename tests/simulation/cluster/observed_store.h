@@ -32,6 +32,7 @@ class ObservedStore final : public store::Store {
   std::uint64_t count_checkpoint_pages() const override { return store_->count_checkpoint_pages(); }
   void verify_checkpoint_page() override { store_->verify_checkpoint_page(); }
   std::uint64_t get_corrupt_page_count() const override { return store_->get_corrupt_page_count(); }
+  bool has_failing_device() const override { return store_->has_failing_device(); }
   std::vector<store::LostRange> take_lost_ranges() override { return store_->take_lost_ranges(); }
   store::ScrubPosition get_scrub_position() const override { return store_->get_scrub_position(); }
   void set_scrub_position(const store::ScrubPosition& position) override {

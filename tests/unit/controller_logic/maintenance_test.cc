@@ -65,6 +65,21 @@ TEST_F(MaintenanceTest, IsRefusedUnlessTwoOtherMembersAreCurrent) {
   EXPECT_ERROR(set_node_state(node_index, kMaintenance), kConflict, "is in maintenance");
 }
 
+TEST_F(MaintenanceTest, FailingDeviceIsReportedAndDrainedAndCountsAsNoCopy) {
+  const std::size_t node_index = get_slot_node(0);
+  nodes[node_index].stores[0].has_failing_device = true;
+  advance_time(1s);
+  EXPECT_THAT(get_status().problems, testing::Contains(testing::HasSubstr("failing device")));
+  EXPECT_ERROR(set_node_state(get_slot_node(1), kMaintenance), kConflict, "failing device");
+  run_planner();
+  EXPECT_TRUE(get_stripe().is_replacing(0));
+  create_volume({.name = "b", .size_bytes = kGiB, .stripe_count = 16});
+  for (const StripeRecord& stripe : state.get_volume("b").stripes) {
+    for (const Member& member : stripe.members)
+      EXPECT_NE(get_node_index(member.store_id), node_index);
+  }
+}
+
 TEST_F(MaintenanceTest, OnlyOneOfTwoConcurrentRequestsCommits) {
   const auto plan = [&](std::uint32_t slot) {
     return plan_node_state(get_context(), nodes[get_slot_node(slot)].node_name, kMaintenance);

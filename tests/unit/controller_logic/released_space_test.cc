@@ -1,3 +1,4 @@
+#include "control_plane/controller/logic/placement/capacity.h"
 #include "control_plane/controller/logic/volumes/snapshots.h"
 #include "unit/controller_logic/logic_fixture.h"
 
@@ -87,6 +88,31 @@ TEST_F(ReleasedSpaceTest, DeletionOfASnapshotIsRecordedToo) {
   });
   restart_controller();
   EXPECT_GE(get_withheld_bytes(), kGiB);
+}
+
+class ReleasedFailoverSpaceTest : public LogicTest {
+ protected:
+  ReleasedFailoverSpaceTest() { add_nodes(3); }
+
+  // Each store books the whole size: two thirds for replicas, and one for a witness's failover.
+  VolumeId create_striped_volume(const std::string& name, std::uint64_t size_bytes) {
+    return create_volume({.name = name, .size_bytes = size_bytes, .stripe_count = 3}).volume_id;
+  }
+};
+
+TEST_F(ReleasedFailoverSpaceTest, AdmissionCountsWhatWitnessesHoldOrMayNeed) {
+  const std::uint64_t bookable_bytes =
+      get_bookable_bytes(policy, state.get_store(nodes[0].stores[0].store_id));
+  const std::uint64_t size_bytes = bookable_bytes * 55 / 100 / kGiB * kGiB;
+  const VolumeId volume_id = create_striped_volume("old", size_bytes);
+  execute_plan([&](const Context& context) { return plan_delete(context, volume_id); });
+  EXPECT_ERROR(create_striped_volume("new", size_bytes), kBusy, "still freeing");
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    nodes[index].stores[0].reconciled_revision =
+        send_heartbeat(index).stores[0].members.value().revision;
+  }
+  advance_time(1s + ReleasedSpace::kReclaimTime);
+  create_striped_volume("new", size_bytes);
 }
 
 }  // namespace

@@ -93,6 +93,12 @@ void add_shard_problems(const Context& context, const NodeRecord& node, ClusterS
                                     node.name, shard.reason));
   }
   for (const StoreRecord& store : node.stores) {
+    if (state.get_store(store.heartbeat.store_id).has_failing_device()) {
+      add_problem(status, fmt::format("shard {} of node \"{}\" has a failing device with many "
+                                      "unreadable blocks; replace it, or restart the node if the "
+                                      "cause has ended",
+                                      store.shard_index, node.name));
+    }
     if (!store.is_draining ||
         count_store_members(state, state.get_store(store.heartbeat.store_id)) == 0)
       continue;

@@ -188,13 +188,20 @@ void Placer::admit_snapshot(const VolumeRecord& previous, const VolumeRecord& vo
 
 void Placer::require_reclaimed_space(const VolumeRecord& volume) {
   for (const StripeRecord& stripe : volume.stripes) {
-    for (const std::uint32_t slot : {0, 1}) {
+    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
       const Target& target = get_target(stripe.members[slot].store_id);
       const StoreEntry& store = *target.store;
-      const std::uint64_t bytes = target.get_booking().get_base_bytes();
-      const std::uint64_t released_bytes = store.released_space.get_bytes(context_.now);
-      if (has_known_capacity(store) && released_bytes > 0 &&
-          bytes > store.booking.get_base_bytes() &&
+      // The witnesses of a silent store need their failover space only after a second failure.
+      const bool counts_witnesses = context_.is_up(store);
+      if (slot == wire::kWitnessSlot && !counts_witnesses) continue;
+      const auto get_bytes = [&](const Booking& booking) {
+        return counts_witnesses ? booking.get_bytes() : booking.get_base_bytes();
+      };
+      const std::uint64_t bytes = get_bytes(target.get_booking());
+      const std::uint64_t released_bytes =
+          store.released_space.get_bytes(context_.now) +
+          (counts_witnesses ? store.released_witness_space.get_bytes(context_.now) : 0);
+      if (has_known_capacity(store) && released_bytes > 0 && bytes > get_bytes(store.booking) &&
           bytes + released_bytes > get_bookable_bytes(context_.policy, store)) {
         throw Error(StatusCode::kBusy,
                     fmt::format("volume \"{}\" needs space that node \"{}\" is "
@@ -574,7 +581,7 @@ void Placer::add_host_member(const Search& search, Target& target) {
 
 bool Placer::is_active(const StoreEntry& store) const {
   return context_.is_up(store) && store.node_state == api::NodeState::kActive &&
-         !store.record.is_returning;
+         !store.record.is_returning && !store.has_failing_device();
 }
 
 Placer::Target* Placer::draw_target() {

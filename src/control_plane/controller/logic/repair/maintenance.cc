@@ -32,6 +32,7 @@ std::optional<std::string> find_dependency(const Context& context, const VolumeR
     if (store.node_name.empty()) return "one of its members was on a removed node";
     if (is_in_maintenance(store)) return describe_member("is in maintenance");
     if (!context.is_live(other)) return describe_member("is down or lost");
+    if (store.has_failing_device()) return describe_member("is on a failing device");
     if (context.awaits_confirmation(volume, store)) return describe_member("has just restarted");
   }
   if (needs_inspection(context.state, stripe)) return "it has corrupt blocks to repair";

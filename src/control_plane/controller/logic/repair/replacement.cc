@@ -213,7 +213,8 @@ bool has_reader_of_restarted_replica(const Context& context, const VolumeRecord&
 Urgency get_urgency(const Context& context, const StoreEntry& store) {
   if (is_in_maintenance(store)) return Urgency::kNone;
   if (is_store_lost(context, store)) return Urgency::kLoss;
-  if (store.node_state == api::NodeState::kActive) return Urgency::kNone;
+  if (store.node_state == api::NodeState::kActive)
+    return store.has_failing_device() && context.is_up(store) ? Urgency::kDrain : Urgency::kNone;
   return context.is_down(store) ? Urgency::kLoss : Urgency::kDrain;
 }
 

@@ -78,9 +78,10 @@ bool has_same_membership(const VolumeRecord* first, const VolumeRecord* second,
          first->stripes[stripe_index].candidate == second->stripes[stripe_index].candidate;
 }
 
-// Calls visitor(store_id, bytes) for the replicas' space that a deletion unbooks. `next` is the
-// same volume afterwards, or null.
-void visit_releases(const VolumeRecord& previous, const VolumeRecord* next, auto&& visitor) {
+// Calls visitor(store_id, bytes) for the members in `slots`, with a replica's space that a deletion
+// unbooks. `next` is the same volume afterwards, or null.
+void visit_releases(const VolumeRecord& previous, const VolumeRecord* next, auto&& visitor,
+                    std::initializer_list<std::uint32_t> slots = {0, 1}) {
   if (next != nullptr && next->snapshot_ids.size() >= previous.snapshot_ids.size()) return;
   for (std::size_t index = 0; index < previous.stripes.size(); ++index) {
     const StripeRecord& stripe = previous.stripes[index];
@@ -88,7 +89,7 @@ void visit_releases(const VolumeRecord& previous, const VolumeRecord* next, auto
     const std::uint64_t kept_bytes =
         next == nullptr ? 0 : get_demand(*next, next->stripes[index], 0).bytes;
     if (bytes <= kept_bytes) continue;
-    for (const std::uint32_t slot : {0, 1})
+    for (const std::uint32_t slot : slots)
       visitor(stripe.members[slot].store_id, bytes - kept_bytes);
   }
 }
@@ -403,7 +404,8 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
         store.heartbeat_revision = revision;
         store.heartbeat_time = now;
         store.repeated_report_count = 0;
-        store.released_space.record_heartbeat(store_record.heartbeat.reconciled_revision, *now);
+        for (ReleasedSpace* space : {&store.released_space, &store.released_witness_space})
+          space->record_heartbeat(store_record.heartbeat.reconciled_revision, *now);
       } else if (now && is_heartbeat) {
         ++store.repeated_report_count;
         store.repeated_report_time = *now;
@@ -450,6 +452,11 @@ void ClusterState::apply_volume(std::string_view name, const VolumeRecord* recor
       visit_releases(*previous, kept, [&](StoreId store_id, std::uint64_t bytes) {
         stores_[store_id].released_space.record_release(bytes, revision_);
       });
+      visit_releases(*previous, kept,
+                     [&](StoreId store_id, std::uint64_t bytes) {
+                       stores_[store_id].released_witness_space.record_release(bytes, revision_);
+                     },
+                     {wire::kWitnessSlot});
     }
     volumes_by_id_.erase(previous->volume_id);
     volumes_.erase(entry);

@@ -50,6 +50,9 @@ struct StoreEntry {
   std::set<VolumeId> queried_volume_ids;  // Its volumes with LeaseRecord::is_report_requested.
   Booking booking;
   ReleasedSpace released_space;
+  // The most that deleted witnesses may still hold. It counts only while the store is up, and so
+  // for seconds, which needs no durable record.
+  ReleasedSpace released_witness_space;
   std::uint64_t orphan_bytes = 0;  // What its OrphanRecords occupy.
   // These members have the store as their destination, and no candidate yet.
   std::uint32_t arriving_member_count = 0;
@@ -63,6 +66,7 @@ struct StoreEntry {
   TimePoint return_time = kImmediately;
 
   StoreId get_id() const { return record.heartbeat.store_id; }
+  bool has_failing_device() const { return record.heartbeat.has_failing_device.value_or(false); }
   std::uint64_t count_members() const { return members.size() + arriving_member_count; }
 };
 

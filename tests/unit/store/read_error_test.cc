@@ -1,0 +1,122 @@
+// Devices with more than one unreadable block.
+
+#include <gtest/gtest.h>
+
+#include "data_plane/store/format.h"
+#include "simulation/world/map_pages.h"
+#include "unit/store/store_driver.h"
+
+namespace keel::store {
+namespace {
+
+// Each member has one map page. A restart leaves them uncached, and a checkpoint due for each.
+class UnreadablePagesTest : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kMemberCount = 8;
+
+  UnreadablePagesTest() {
+    driver_.wait_until_open();
+    for (std::uint64_t member_id = 1; member_id <= kMemberCount; ++member_id) {
+      EXPECT_TRUE(
+          driver_.create_member(member_id).merge(driver_.make_write(make_data_extent(1, 0))));
+    }
+    driver_.commit();
+    driver_.run_until_idle();
+    pages_ = simulation::list_map_pages(driver_.get_image());
+    EXPECT_EQ(pages_.size(), kMemberCount);
+    EXPECT_EQ(driver_.reopen(), StoreStatus::kReady);
+  }
+
+  void write_to_members() {
+    for (std::uint64_t member_id = 1; member_id <= kMemberCount; ++member_id)
+      EXPECT_TRUE(driver_.get_member(member_id).merge(driver_.make_write(make_data_extent(2, 1))));
+    driver_.commit();
+  }
+
+  std::uint64_t count_lost_blocks() {
+    std::uint64_t count = 0;
+    for (std::uint64_t member_id = 1; member_id <= kMemberCount; ++member_id)
+      count += driver_.read_block(driver_.get_member(member_id), 0).state == BlockState::kLost;
+    return count;
+  }
+
+  StoreDriver driver_{{8 * kMebibyte, 8 * kMebibyte},
+                      {.new_store_id = StoreId{77}, .log_bytes = kMebibyte}};
+  std::vector<std::uint64_t> pages_;
+};
+
+TEST_F(UnreadablePagesTest, BadSectorDoesNotDiscardPagesWhoseErrorIsTemporary) {
+  // The first page that the checkpoint merges is a bad sector. The others fail from 25 s to 40 s.
+  const std::uint64_t bad_page = std::ranges::min(pages_);
+  driver_.get_image().mark_unreadable(bad_page);
+  // This cache is too small for a prefetch.
+  driver_.get_options().map_cache_bytes = 4 * kBlockBytes;
+  ASSERT_EQ(driver_.reopen(), StoreStatus::kReady);
+  write_to_members();
+  const TimePoint start_time = driver_.get_time();
+  while (driver_.get_time() < start_time + 25s) ASSERT_TRUE(driver_.run_step());
+  driver_.get_device().set_options({.readable_bytes = kSuperblockCount * kBlockBytes});
+  while (driver_.get_time() < start_time + 40s && driver_.run_step()) continue;
+  driver_.get_device().set_options({});
+  driver_.run_until_idle();
+  EXPECT_EQ(count_lost_blocks(), 1);
+}
+
+TEST_F(UnreadablePagesTest, CheckpointWaitsForSeveralBadSectorsAtOnce) {
+  for (const std::uint64_t page : pages_) driver_.get_image().mark_unreadable(page);
+  write_to_members();
+  const TimePoint start_time = driver_.get_time();
+  driver_.run_until_idle();
+  EXPECT_LT(driver_.get_time() - start_time, 2 * driver_.get_options().read_error_timeout);
+  EXPECT_EQ(count_lost_blocks(), kMemberCount);
+}
+
+class FailingDeviceTest : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kBlockCount = 1024;
+
+  FailingDeviceTest() {
+    driver_.wait_until_open();
+    MemberStore& member = driver_.create_member(1);
+    for (std::uint64_t index = 0; index < kBlockCount; ++index) {
+      EXPECT_TRUE(member.merge(driver_.make_write(make_data_extent(1, index))));
+      driver_.commit();
+    }
+    driver_.run_until_idle();
+  }
+
+  // Reads the first `block_count` blocks in turn for `duration`, while only the superblocks are
+  // readable. Each lasts for an equal share of that time.
+  void fail_reads(std::uint64_t block_count, Duration duration) {
+    driver_.get_device().set_options({.readable_bytes = kSuperblockCount * kBlockBytes});
+    const TimePoint start_time = driver_.get_time();
+    while (driver_.get_time() < start_time + duration) {
+      const std::uint64_t index = (driver_.get_time() - start_time) * block_count / duration;
+      ASSERT_EQ(driver_.read_block(driver_.get_member(1), index).state, BlockState::kCorrupt);
+    }
+    driver_.get_device().set_options({});
+  }
+
+  StoreDriver driver_{
+      {16 * kMebibyte, 16 * kMebibyte},
+      {.new_store_id = StoreId{77}, .log_bytes = kMebibyte, .read_error_timeout = 3s}};
+};
+
+TEST_F(FailingDeviceTest, ManyUnreadableBlocksOverALongTimeAreReportedWithoutALoss) {
+  fail_reads(kBlockCount, 4s);
+  EXPECT_TRUE(driver_.get_store().has_failing_device());
+  EXPECT_EQ(driver_.read_block(driver_.get_member(1), 0).state, BlockState::kData);
+}
+
+TEST_F(FailingDeviceTest, ShortOutageIsNotReported) {
+  fail_reads(kBlockCount, 2s);
+  EXPECT_FALSE(driver_.get_store().has_failing_device());
+}
+
+TEST_F(FailingDeviceTest, FewBadSectorsAreNotReported) {
+  fail_reads(/*block_count=*/100, 10s);
+  EXPECT_FALSE(driver_.get_store().has_failing_device());
+}
+
+}  // namespace
+}  // namespace keel::store
