@@ -8,7 +8,7 @@ Script: `stuck_request_refuses_all`. Found by a model that tested isolation. 37d
 **Cause.** The holder took the waiting read for a backlog. Its 16 blocks exceeded 30 ms of the reservation, and its age was that of
 the queue. Only conforming requests would have passed, and the retries alone exceeded the reservation.
 
-**Fix.** Up to 32 requests that are older than 200 ms count neither towards the backlog nor towards its age.
+**Fix.** Up to 32 requests that are older than 200 ms count neither towards the backlog nor towards its age, unless they [make progress](bug-slow-requests-escape-backlog-limit.md).
 
 **Rejected.** Not charging refused requests to the arrival curve: an overloading volume would then get the conforming class.
 Leaving out any number of old requests: the backlog of a volume whose shards have all stalled would grow without a bound.

@@ -42,6 +42,8 @@ constexpr Duration kUnsentTimeMax = 20ms;
 constexpr Duration kStuckTime = 200ms;
 // Only this many of them are left out of the backlog, so that it is bounded if all shards stall.
 constexpr std::uint32_t kStuckRequestCountMax = 32;
+// After a piece of such a request has completed, they count as slow and not as stuck for this long.
+constexpr Duration kSlowProgressTimeout = 1s;
 
 constexpr Duration kRetryDelayMin = 100us;
 constexpr std::chrono::microseconds kOverloadRetryDelay = 1ms;
@@ -233,10 +235,12 @@ bool RequestPipeline::is_valid(const Request& request) const {
 
 RequestPipeline::Backlog RequestPipeline::get_backlog() const {
   Backlog backlog{.block_count = backlog_block_count_};
+  const std::uint32_t stuck_count_max =
+      context_.timers.get_time() < slow_progress_end_ ? 0 : kStuckRequestCountMax;
   std::uint32_t stuck_count = 0;
   for (const PendingRequest& pending : issued_) {
     backlog.queue_time = estimate_queue_time(pending.timeline);
-    if (backlog.queue_time < kStuckTime || ++stuck_count > kStuckRequestCountMax) return backlog;
+    if (backlog.queue_time < kStuckTime || ++stuck_count > stuck_count_max) return backlog;
     backlog.block_count -= count_blocks(layout, pending.request);
   }
   return {.block_count = backlog.block_count};
@@ -508,6 +512,8 @@ void RequestPipeline::update_backlog_limit(const PendingRequest& completed) {
 void RequestPipeline::on_piece_completion(Piece& piece) {
   PendingRequest& pending = piece.get_pending_request();
   overlaps_.remove(piece);
+  if (estimate_queue_time(pending.timeline) >= kStuckTime)
+    slow_progress_end_ = context_.timers.get_time() + kSlowProgressTimeout;
   if (!pending.is_conforming && piece.send_time != kNever) record_reply(piece);
   active_block_count_ -= piece.get_transfer_block_count();
   if (active_block_count_ == 0) slack_.record_idle_volume();

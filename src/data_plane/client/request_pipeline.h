@@ -135,7 +135,8 @@ class RequestPipeline final : public qos::ScheduledRequest,
   qos::Priority tier_priority_{};
   BacklogLimit backlog_limit_;
   StandingQueueDetector standing_queue_;
-  Duration media_time_{};  // The highest among the last completed requests.
+  TimePoint slow_progress_end_ = kImmediately;  // Until then, no request counts as stuck.
+  Duration media_time_{};                       // The highest among the last completed requests.
   // The lowest of all small conforming requests. Recent ones include the queue of the bursts.
   std::optional<Duration> network_time_;
   BatchingSlack slack_{layout.stripe_count};

@@ -139,6 +139,26 @@ TEST(BusyTest, RequestThatWaitsForItsDataDoesNotCauseRefusalsOfOthers) {
   EXPECT_FALSE(waiting_read.code.has_value());
 }
 
+// Each write needs over 300 ms of the link.
+TEST(BusyTest, SlowRequestsThatMakeProgressCountAsABacklog) {
+  TestCluster cluster;
+  TestClient client{
+      cluster, TestCluster::make_lease(8, {.reservation_iops = 250}), {.bounds_latency = true}};
+  cluster.network.set_options({.link_bytes_per_second = 6'000'000});
+  std::vector<TimePoint> submission_times;
+  for (std::uint64_t index = 0; index < 1000; ++index) {
+    if (client.submit(Operation::kWrite, index % 32 << 20, 1 << 20).is_ok())
+      submission_times.push_back(cluster.loop.get_time());
+    cluster.loop.run_for(20ms);
+  }
+  client.wait_for_requests();
+  EXPECT_GE(submission_times.size(), 40);
+  EXPECT_LT(
+      (client.requests[submission_times.size() - 1].completion_time - submission_times.back()) /
+          1ms,
+      1000);
+}
+
 // With this latency in the media, the volume always has more than 32 incomplete requests.
 TEST(BusyTest, RefusalsWithinTheReservationEndWithTheOverload) {
   TestCluster cluster(std::uint64_t{256} << 20, 16 << 20,
