@@ -153,10 +153,10 @@ TEST(BusyTest, SlowRequestsThatMakeProgressCountAsABacklog) {
   }
   client.wait_for_requests();
   EXPECT_GE(submission_times.size(), 40);
-  EXPECT_LT(
-      (client.requests[submission_times.size() - 1].completion_time - submission_times.back()) /
-          1ms,
-      1000);
+  for (std::size_t index = submission_times.size() / 2; index < submission_times.size(); ++index) {
+    ASSERT_EQ(client.requests[index].code, StatusCode::kOk);
+    ASSERT_LT((client.requests[index].completion_time - submission_times[index]) / 1ms, 1000);
+  }
 }
 
 // With this latency in the media, the volume always has more than 32 incomplete requests.

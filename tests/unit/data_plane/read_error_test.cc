@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_issue.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -127,6 +128,27 @@ TEST_F(ReadErrorTest, BadSectorsOfBothReplicasFailOnlyTheirBlocksAfterOneTimeout
   cluster_.loop.run_for(40s);
   EXPECT_EQ(client_.requests.back().code, StatusCode::kCorrupt);
   expect_content(0, kChunkBlockCount - 1, 1);
+}
+
+TEST_F(ReadErrorTest, RestartKeepsTheReportOfACorruptBlock) {
+  const auto is_reported = [&] {
+    shard::MemberSurvey survey;
+    cluster_.get_node(0).shard->advance_survey(survey, SIZE_MAX);
+    return !survey.corrupt_member_ids.empty();
+  };
+  client_.run(Operation::kWrite, kChunkBytes, 8 << 20, 1);
+  settle_writes();
+  cluster_.kill_node(1);
+  simulation::DiskImage& image = cluster_.images[0];
+  std::vector<std::uint64_t> blocks = image.list_written_blocks();
+  std::erase_if(blocks, [&](std::uint64_t block) { return !image.has_dense_data(block); });
+  image.flip_bit(blocks.front(), 0);
+  ASSERT_TRUE(cluster_.loop.run_until(is_reported, 300s));  // The scrubber finds it.
+  cluster_.loop.run_for(30s);                               // It saves a position beyond the block.
+  ASSERT_TRUE(is_reported());
+  cluster_.kill_node(0);
+  cluster_.start_node(0);
+  test::expect_known_issue([&] { EXPECT_TRUE(cluster_.loop.run_until(is_reported, 10s)); });
 }
 
 }  // namespace
