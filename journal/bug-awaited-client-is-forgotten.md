@@ -12,6 +12,6 @@ In each case a later attach needed no `--allow-reconnect`, and an idle QEMU over
 
 **Cost.** None.
 
-**What remains.** A connection from outside the namespace that lasts until a scan still ends that wait. Otherwise every restart in a container would make the next attach need the flag.
+**What remained.** A connection from outside the namespace that lasted until a scan still ended that wait. [A later fix](bug-namespace-client-is-forgotten.md) removed that.
 
 **Tests.** `ConnectedClientsTest`, `test_awaited_client_outlasts_the_descriptor_limit` and `test_failed_attach_gives_no_permission`.

@@ -25,6 +25,9 @@ ConnectedClients::ClientSet load_clients(const std::filesystem::path& directory)
   return clients;
 }
 
+// All processes outside the PID namespace are equal, so a connected one may not be the awaited one.
+bool is_identifiable(const ConnectedClient& client) { return client.process.process_id != 0; }
+
 }  // namespace
 
 ConnectedClients::ConnectedClients(const std::filesystem::path& state_directory)
@@ -34,8 +37,7 @@ ConnectedClients::ConnectedClients(const std::filesystem::path& state_directory)
 
 void ConnectedClients::add_client(const ConnectedClient& client) {
   const std::lock_guard lock(mutex_);
-  // All processes outside the PID namespace are equal, so this may not be the awaited one.
-  if (client.process.process_id != 0) awaited_clients_.erase(client);
+  if (is_identifiable(client)) awaited_clients_.erase(client);
   recent_clients_.insert(client);
   save_client(client);
 }
@@ -59,7 +61,7 @@ void ConnectedClients::update_clients(absl::FunctionRef<std::optional<ClientSet>
   const ClientSet& clients = *scanned_clients;
   lock.lock();
   std::erase_if(awaited_clients_, [&](const ConnectedClient& client) {
-    return clients.contains(client) || !client.process.is_running();
+    return (is_identifiable(client) && clients.contains(client)) || !client.process.is_running();
   });
   std::erase_if(saved_clients_, [&](const ConnectedClient& client) {
     if (clients.contains(client) || recent_clients_.contains(client) ||

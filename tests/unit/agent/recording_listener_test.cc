@@ -112,5 +112,30 @@ TEST(ConnectedClientsTest, ProcessOutsideTheNamespaceStaysAwaitedAfterAShortConn
   EXPECT_EQ(clients.list_awaited_clients({.volume_id = kVolumeId}).size(), 1);
 }
 
+TEST(ConnectedClientsTest, ProcessOutsideTheNamespaceStaysAwaitedAfterAScannedConnection) {
+  const test::TemporaryDirectory directory{"/tmp"};
+  const ConnectedClient client{kVolumeId, find_client_process(0).value()};
+  ConnectedClients{directory.get_path()}.add_client(client);
+  for (int restart_count = 1; restart_count <= 2; ++restart_count) {
+    ConnectedClients clients{directory.get_path()};
+    clients.add_client(client);
+    clients.update_clients([&] { return ConnectedClients::ClientSet{client}; }, /*is_final=*/false);
+    clients.update_clients([] { return ConnectedClients::ClientSet{}; }, /*is_final=*/true);
+    EXPECT_EQ(clients.list_awaited_clients({.volume_id = kVolumeId}).size(), 1) << restart_count;
+  }
+}
+
+TEST(ConnectedClientsTest, ProcessOutsideTheNamespaceIsNotAwaitedIfItDisconnectsBeforeARestart) {
+  const test::TemporaryDirectory directory{"/tmp"};
+  const ConnectedClient client{kVolumeId, find_client_process(0).value()};
+  ConnectedClients clients{directory.get_path()};
+  clients.add_client(client);
+  clients.update_clients([&] { return ConnectedClients::ClientSet{client}; }, /*is_final=*/false);
+  EXPECT_TRUE(clients.list_awaited_clients({.volume_id = kVolumeId}).empty());
+  clients.update_clients([] { return ConnectedClients::ClientSet{}; }, /*is_final=*/true);
+  const ConnectedClients restarted_clients{directory.get_path()};
+  EXPECT_TRUE(restarted_clients.list_awaited_clients({.volume_id = kVolumeId}).empty());
+}
+
 }  // namespace
 }  // namespace keel::agent
