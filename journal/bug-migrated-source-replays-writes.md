@@ -26,6 +26,6 @@ nothing at that `cont`, so the agent logs the wait, and a `stop` and `cont` end 
 **Bugs of that fix.** A new inflight file first counted as the sign of a new guest, but a reset during the outage also frees it. A forced attach on the source made a record
 without `has_handed_over`, and an orderly stop did not save it.
 
-**What remains.** The record follows the handover by up to 250 ms. The wait is lost if the agent crashes in that time and the destination detaches before it is back.
+The record also followed the handover by up to 250 ms, so [a crash could lose it](bug-crash-forgets-handover.md).
 
 **Tests.** `ReconnectedSourceTest`, `SessionStoreTest.RequestsOfAReconnectedSource*`, and `test_migrated_guest.py` with QEMU.

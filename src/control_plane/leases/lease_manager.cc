@@ -98,6 +98,10 @@ class HeldVolume::Holder final : public client::VolumeObserver,
   const qos::Settings& get_qos() const { return qos_; }
   const ActivityHistory& get_activity_history() const { return activity_history_; }
 
+  void set_report_condition(std::function<bool()> may_report) {
+    may_report_ = std::move(may_report);
+  }
+
   void start_detach(Duration timeout, DetachCallback on_detached) {
     KEEL_ASSERT(!is_detach_requested_);
     is_detach_requested_ = true;
@@ -148,7 +152,7 @@ class HeldVolume::Holder final : public client::VolumeObserver,
     if (is_stopped()) {
       manager_.reporter_->remove_report(mailbox_);
       if (is_detach_requested_ && !std::exchange(is_release_started_, true)) start_release();
-    } else {
+    } else if (!may_report_ || may_report_()) {
       api::HolderReport report = tracker_.build_report(*volume_);
       const SnapshotId snapshot_id =
           std::max(snapshot_id_, report.report.get_complete_snapshot_id());
@@ -182,6 +186,7 @@ class HeldVolume::Holder final : public client::VolumeObserver,
   SnapshotId snapshot_id_{};                    // The last one that a report had on every stripe.
   std::optional<wire::Suspension> suspension_;  // The suspension in the last report.
   std::function<void()> on_change_;
+  std::function<bool()> may_report_;
   DetachCallback on_detached_;
   bool is_change_posted_ = false;
   bool is_detach_requested_ = false;
@@ -245,6 +250,12 @@ bool HeldVolume::is_standby_source() const {
 const qos::Settings& HeldVolume::get_qos() const { return holder_->get_qos(); }
 
 Duration HeldVolume::get_p99_budget() const { return holder_->get_volume().get_p99_budget(); }
+
+void HeldVolume::set_report_condition(std::function<bool()> may_report) {
+  holder_->set_report_condition(std::move(may_report));
+}
+
+void HeldVolume::refresh_report() { holder_->on_volume_change(); }
 
 void HeldVolume::start_detach(Duration timeout, DetachCallback on_detached) {
   holder_->start_detach(timeout, std::move(on_detached));

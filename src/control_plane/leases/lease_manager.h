@@ -87,6 +87,12 @@ class HeldVolume {
   const qos::Settings& get_qos() const;
   Duration get_p99_budget() const;
 
+  // `may_report` is called before each change of the report. While it returns false, the controller
+  // gets the previous report, so a handover does not take effect. It must not destroy this object.
+  void set_report_condition(std::function<bool()> may_report);
+  // Calls `may_report` and `on_change` again soon.
+  void refresh_report();
+
   // Refuses new requests, gives the accepted ones `timeout` to complete, sends the last report, and
   // calls `on_detached`. The release is retried for the ControlClient's retry_timeout. Call it at
   // most once, in any state.

@@ -40,10 +40,14 @@ void Attachment::update_record(const AttachmentRecord& record) {
 
 void Attachment::save_record(const StateStore& state_store) {
   record_.size_bytes = std::max<std::uint64_t>(record_.size_bytes, status_.size_bytes);
-  // Also after a failure, or a full state directory would refuse all new connections.
-  const absl::Cleanup release_handshakes = [this] {
-    core_.run_function([this] {
-      if (volume_) volume_->set_recorded_size(record_.size_bytes);
+  // Read before has_handed_over, which the core sets first.
+  const bool is_handover_waiting = status_.is_handover_waiting.exchange(false);
+  // Also after a failure, or a full state directory would block all new connections and handovers.
+  const absl::Cleanup release_handshakes = [&] {
+    core_.run_function([&] {
+      if (!volume_) return;
+      volume_->set_recorded_size(record_.size_bytes);
+      if (is_handover_waiting) volume_->release_handover();
     });
   };
   recorded_size_bytes_ = record_.size_bytes;

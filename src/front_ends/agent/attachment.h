@@ -31,11 +31,11 @@ class Attachment {
   // Takes the fields that depend on the lease.
   void update_record(const AttachmentRecord& record);
   // Returns whether the size, the booking or has_handed_over has changed since the last call of
-  // save_record.
+  // save_record, or a handover waits for the next.
   bool has_changed() const {
     return status_.size_bytes > recorded_size_bytes_ ||
            status_.reservation_iops != recorded_reservation_iops_ ||
-           status_.has_handed_over != has_recorded_handover_;
+           status_.has_handed_over != has_recorded_handover_ || status_.is_handover_waiting;
   }
   // Returns whether that call has failed.
   bool has_unsaved_record() const { return has_unsaved_record_; }

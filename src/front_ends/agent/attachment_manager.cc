@@ -663,8 +663,7 @@ void AttachmentManager::save_records(const std::stop_token& stop_token) {
       if (lock.is_locked() && find_attachment(attachment->get_volume_id()) == attachment)
         try_save_record(*attachment);
     }
-    std::unique_lock lock(mutex_);
-    condition_.wait_for(lock, stop_token, kRecordCheckInterval, [] { return false; });
+    export_environment_.save_signal.wait_for_notification(stop_token, kRecordCheckInterval);
   }
 }
 

@@ -90,8 +90,8 @@ class AttachmentManager {
   void resume_attachments(const std::vector<std::shared_ptr<Attachment>>& attachments,
                           const std::stop_token& stop_token);
   void resume_attachment(Attachment& attachment);
-  // Records new bookings and sizes, for which NBD handshakes wait, and repeats the saves that have
-  // failed.
+  // Records new bookings, sizes and handovers, and repeats the saves that have failed. NBD
+  // handshakes wait for the size, and a handover waits for its record.
   void save_records(const std::stop_token& stop_token);
   // A standby gets no grants, but its NBD handshake needs the size.
   void watch_standby_sizes(const std::stop_token& stop_token);

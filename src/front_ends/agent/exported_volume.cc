@@ -14,6 +14,9 @@ namespace {
 constexpr auto kLeaseRetryDelay = 10ms;
 // How long a detach waits for requests in flight. They get no reply.
 constexpr Duration kDetachTimeout = 5s;
+// After this time a handover proceeds without its record, so that a hung file system blocks no
+// guest.
+constexpr Duration kHandoverSaveTimeout = 2s;
 constexpr Duration kBookingRetryInterval = 1s;
 constexpr Duration kFailoverLogInterval = 10s;
 
@@ -25,6 +28,7 @@ ExportedVolume::ExportedVolume(Core& core, CoreBooking booking, const Attachment
     : core_(core),
       booking_(std::move(booking)),
       event_log_(environment.event_log),
+      save_signal_(environment.save_signal),
       status_(status),
       recorded_size_bytes_(record.size_bytes),
       former_names_(record.former_names),
@@ -61,6 +65,8 @@ ExportedVolume::ExportedVolume(Core& core, CoreBooking booking, const Attachment
 void ExportedVolume::hold_lease(leases::LeaseManager& lease_manager, const wire::Lease& lease) {
   held_volume_.emplace(lease_manager, core_.get_reactor(), core_.get_engine(), lease,
                        client::VolumeOptions{}, [this] { handle_lease_change(); });
+  held_volume_->set_report_condition([this] { return may_report(); });
+  detect_handover();  // The handover of a lease in standby has taken effect already.
   is_size_current_ = !lease.is_standby;
   handle_lease_change();
 }
@@ -88,6 +94,11 @@ void ExportedVolume::raise_size(std::uint64_t size_bytes) {
 void ExportedVolume::set_recorded_size(std::uint64_t size_bytes) {
   recorded_size_bytes_ = size_bytes;
   export_->on_volume_change();
+}
+
+void ExportedVolume::release_handover() {
+  handover_timer_.cancel();
+  held_volume_->refresh_report();
 }
 
 AttachmentInfo ExportedVolume::get_info() const {
@@ -121,10 +132,26 @@ bool ExportedVolume::has_handed_over() const {
          (status_.has_handed_over || (held_volume_ && held_volume_->is_standby_source()));
 }
 
+bool ExportedVolume::detect_handover() {
+  const bool is_source = protocol_ == Protocol::kVhost && held_volume_->is_standby_source();
+  if (std::exchange(is_standby_source_, is_source) || !is_source) return false;
+  status_.has_handed_over = true;
+  return true;
+}
+
+// The report gives the lease to the destination, so the record must have has_handed_over first.
+bool ExportedVolume::may_report() {
+  if (detect_handover()) {
+    TimerQueue& timers = core_.get_engine().get_core_scheduler().get_timers();
+    timers.schedule(handover_timer_, timers.get_time() + kHandoverSaveTimeout);
+    status_.is_handover_waiting = true;
+    save_signal_.notify_thread();
+  }
+  return !handover_timer_.is_linked();
+}
+
 void ExportedVolume::handle_lease_change() {
   raise_size(held_volume_->get_size_bytes());
-  const bool is_source = protocol_ == Protocol::kVhost && held_volume_->is_standby_source();
-  if (!std::exchange(is_standby_source_, is_source) && is_source) status_.has_handed_over = true;
   book_reservation();
   export_->on_volume_change();
   const client::VolumeState state = held_volume_->get_state();

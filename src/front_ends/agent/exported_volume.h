@@ -12,6 +12,7 @@
 #include "front_ends/agent/descriptor_store.h"
 #include "front_ends/agent/event_log.h"
 #include "front_ends/agent/recording_listener.h"
+#include "front_ends/agent/save_signal.h"
 #include "front_ends/agent/state_store.h"
 #include "front_ends/agent/volume_sample.h"
 #include "front_ends/nbd/volume.h"
@@ -25,6 +26,7 @@ struct ExportEnvironment {
   ClientRecorder client_recorder;
   vhost::Unmapper unmapper{};
   EventLog event_log{};
+  SaveSignal save_signal{};
 };
 
 // What an export tells the control threads without a call to its core.
@@ -33,6 +35,8 @@ struct SharedStatus {
   std::atomic<std::uint64_t> reservation_iops;  // The booked part, until the volume is fenced.
   std::atomic<bool> has_handed_over;            // See AttachmentRecord.
   std::atomic<bool> is_standby{false};
+  // A handover waits for a save of the record. The thread that starts the save clears it.
+  std::atomic<bool> is_handover_waiting{false};
 };
 
 // Joins a volume's export to its lease. It accepts connections before it has a lease, and their
@@ -57,6 +61,8 @@ class ExportedVolume final : private nbd::Volume {
   void raise_size(std::uint64_t size_bytes);
   // Lets NBD handshakes report a size of up to `size_bytes`.
   void set_recorded_size(std::uint64_t size_bytes);
+  // Lets a handover that waits for the record take effect.
+  void release_handover();
   AttachmentInfo get_info() const;
   VolumeSample get_sample() const;
   CoreShare get_core_share() const { return booking_->get_share(); }
@@ -75,6 +81,9 @@ class ExportedVolume final : private nbd::Volume {
   bool is_fenced() const override { return info_.state == AttachmentState::kFenced; }
   Status submit(Request& request) override;
 
+  // Returns whether the volume has become a source in standby since the last call.
+  bool detect_handover();
+  bool may_report();
   void handle_lease_change();
   void book_reservation();
   void log_failovers();
@@ -83,6 +92,7 @@ class ExportedVolume final : private nbd::Volume {
   Core& core_;
   CoreBooking booking_;
   EventLog& event_log_;
+  SaveSignal& save_signal_;
   SharedStatus& status_;
   std::uint64_t recorded_size_bytes_;
   bool is_size_current_ = false;
@@ -95,6 +105,7 @@ class ExportedVolume final : private nbd::Volume {
   TimePoint next_failover_log_time_;
   std::uint64_t unbooked_iops_ = 0;  // The part of the reservation for which the core has no room.
   Timer booking_timer_{[this] { book_reservation(); }};
+  Timer handover_timer_{[this] { release_handover(); }};  // Scheduled while a handover waits.
   std::promise<void> attach_promise_;
   std::shared_future<void> attach_completion_{attach_promise_.get_future()};
   std::unique_ptr<nbd::VolumeExport> export_;

@@ -124,6 +124,28 @@ def test_orderly_stop_records_the_handover(cluster, source, destination):
     assert is_handover_recorded(cluster)
 
 
+def test_record_of_the_handover_precedes_the_first_write_of_the_destination(
+        cluster, source, destination):
+    process_id = cluster.get_processes()["agent"]["pid"]
+    source.start_migration(destination)
+    source.finish_migration(destination)
+    start_time = time.monotonic()
+    destination.write_block(2)
+    os.kill(process_id, signal.SIGKILL)
+    save_timeout_seconds = 2  # A handover proceeds without its record after this time.
+    assert is_handover_recorded(cluster) or time.monotonic() - start_time >= save_timeout_seconds
+
+
+def test_handover_proceeds_if_its_record_cannot_be_saved(cluster, source, destination):
+    record_path, = cluster.directory.glob("agent/state/*.attachment")
+    record_path.unlink()
+    record_path.mkdir()
+    source.start_migration(destination)
+    source.finish_migration(destination)
+    destination.write_block(2)
+    record_path.rmdir()
+
+
 def test_resumed_source_continues_after_a_pause(cluster, run_on_second_host, source, destination):
     migrate_with_pending_write(cluster, source, destination)
     reconnect_source(cluster, source)
