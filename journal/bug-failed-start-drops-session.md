@@ -1,6 +1,6 @@
 # A failed start dropped the saved vhost-user sessions
 
-Scripts: `failed_start_drops_session`, and `crash_during_start_drops_session`, which is not fixed. Found by models that tested the connectors.
+Script: `failed_start_drops_session`. [A crash during the start](bug-crash-during-start-drops-session.md) still drops them. Found by models that tested the connectors.
 
 **How it showed.** Under systemd, each start of the agent failed because `nbd_listen` was in use. After 28 to 170 starts a paused guest lost its connection,
 and never got its disk back.
