@@ -1,6 +1,6 @@
 # A reconnection during a migration lost the dirty log
 
-Script: `agent_restart_loses_dirty_log`. Found by a model that tested live migration.
+Scripts: `agent_restart_loses_dirty_log` and `repeated_migration_is_stale`. Found by a model that tested live migration.
 
 **How it showed.** Reads completed during a migration's copy phase. The source's agent then restarted without systemd's descriptor store, and
 QEMU reconnected. On the destination, 32 of 32 buffers had their contents from before the reads.
@@ -24,13 +24,30 @@ No back end can complete that memory:
 | Repeat the reads at the destination | The guest may have changed the buffer or the block since, and runs before the agent sees its rings |
 | Make the migration fail | A disconnected back end has no part in it |
 
-**An attempt that was undone.** [A patch](experiments/stale-memory-mark.patch) let the destination notice. At a disconnection QEMU unmaps the used ring as written, so that
-page does migrate, and its `avail_event` is unused without `VIRTIO_RING_F_EVENT_IDX`. The first read under logging marked every ring there, and a queue's stop or the end of
-logging cleared the mark. A destination that found it served no queue, so the stale buffer never reached the volume, and the source could resume.
+**Fix.** The destination can notice. At a disconnection QEMU unmaps the used ring as written, so that page does migrate, and its `avail_event` is unused without
+`VIRTIO_RING_F_EVENT_IDX`. The first read under logging sets `MemoryState::kLogged` in every ring. A queue's stop, or the end of logging, clears it. A session
+that creates its inflight file and finds the mark is a destination whose memory can be incomplete. It serves no queue, and says why in the log and in
+`keel cluster status --wait-healthy`. It never asks for the lease, so the source's guest can resume without a loss. A bit in the ring's flags was rejected,
+because the specification allows only 0 and 1 there.
 
-A model that tested this cancelled the migration, as the manual says, and migrated again while the source's agent was still down (`repeated_migration_is_stale`). That memory
-is complete, but only an agent can clear the mark, so the guest lost its disk until a reset. Both cases leave the destination the same rings, and every other page
-belongs to the guest. The mark thus stopped guests whose operators had followed the manual.
+**The first attempt was undone.** It had only the mark. A model that tested it cancelled the migration, as the manual says, and migrated again while the source's
+agent was still down (`repeated_migration_is_stale`). That memory is complete, but only an agent can clear the mark, so the guest lost its disk until a reset.
+Both cases leave the destination the same rings, and every other page belongs to the guest.
 
-**Tests.** `ReconnectedSourceTest.ConnectionThatStartsWithLoggingMarksAllMemory`, and `test_migrated_guest.py`. There
-`test_read_reaches_the_destination_without_a_reconnection` is the expected failure, and `test_migration_without_an_agent_may_follow_a_cancelled_one` fails with the patch.
+Without the mark, though, a restart of the agent just before the switch silently corrupted the volume, which is worse. So the mark is back, and the operator, who
+can know whether the disconnection preceded the migration, decides: `keel volume attach --allow-stale-memory` clears it and wakes the queues. The permission is in
+the attachment's record, so it survives a restart of the agent and ends at the detach.
+
+**Cost.** A guest whose memory is complete waits for the operator in that second case, and also if QEMU happened to send all its read buffers.
+
+**What remains.** The destination's guest runs with the stale buffers until somebody ends it, and can send them over its network or to another disk. By reading
+the code, the mark is also lost if the guest's driver resets the device without a reboot, or if the destination's agent restarts between QEMU's request for the
+inflight file and the start of the first queue.
+
+A random test with QEMU 7.2 killed the source's agent around each switch, and found no stale buffer in a guest that was served. When it resumed a source and killed the
+agent again during the next migration, the destination's QEMU sometimes refused to load (`last_avail_idx 0x0`). That also happens without the mark. The likely cause
+is that a QEMU which reconnected while stopped survives no further disconnection.
+
+**Tests.** `ReconnectedSourceTest.ConnectionThatStartsWithLoggingMarksAllMemory`, `LostDirtyLogTest`, and `test_migrated_guest.py`. There
+`test_destination_does_not_write_a_stale_buffer` shows the wait and the source's resumption, and `test_migration_without_an_agent_may_follow_a_cancelled_one` the
+option. `test_read_reaches_the_destination_without_a_reconnection` is the expected failure for the memory itself.

@@ -78,7 +78,8 @@ void to_json(nlohmann::json& json, const AttachmentInfo& info) {
           {"state", to_string(info.state)},
           {"core_index", info.core_index},
           {"connection_count", info.connection_count},
-          {"failover_count", info.failover_count}};
+          {"failover_count", info.failover_count},
+          {"has_stale_memory", info.has_stale_memory}};
 }
 
 void from_json(const nlohmann::json& json, AttachmentInfo& info) {
@@ -90,6 +91,7 @@ void from_json(const nlohmann::json& json, AttachmentInfo& info) {
   json.at("core_index").get_to(info.core_index);
   json.at("connection_count").get_to(info.connection_count);
   json.at("failover_count").get_to(info.failover_count);
+  info.has_stale_memory = json.value("has_stale_memory", false);
 }
 
 nlohmann::json AgentClient::make_selector(const std::string& volume_name) const {
@@ -104,6 +106,7 @@ AttachmentInfo AgentClient::attach_volume(const std::string& volume_name,
   body["force"] = options.is_forced;
   body["standby"] = options.is_standby;
   body["allow_reconnect"] = options.allows_reconnect;
+  body["allow_stale_memory"] = options.allows_stale_memory;
   body["caller_process_ids"] = list_ancestor_ids();
   body["vhost"] = options.protocol == Protocol::kVhost;
   return call_agent(kAttachRoute, body);

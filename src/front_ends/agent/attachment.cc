@@ -23,6 +23,13 @@ void Attachment::set_name(const std::string& volume_name) {
   });
 }
 
+void Attachment::allow_stale_memory() {
+  record_.allows_stale_memory = true;
+  core_.run_function([this] {
+    if (volume_) volume_->allow_stale_memory();
+  });
+}
+
 void Attachment::raise_size(std::uint64_t size_bytes) {
   if (size_bytes <= status_.size_bytes) return;
   core_.run_function([&] {

@@ -24,6 +24,7 @@ class Attachment {
   VolumeId get_volume_id() const { return record_.volume_id; }
   VolumeId get_lineage_id() const { return record_.lineage_id; }
   void set_name(const std::string& volume_name);
+  void allow_stale_memory();
   bool is_standby() const { return status_.is_standby; }
   bool has_handed_over() const { return status_.has_handed_over; }
   // Any thread may call it.

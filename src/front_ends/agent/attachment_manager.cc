@@ -181,6 +181,7 @@ void AttachmentManager::restore_attachments() {
 AttachmentInfo AttachmentManager::attach_volume(const VolumeName& volume_name,
                                                 const AttachOptions& options) {
   const std::shared_ptr<Attachment> attachment = ensure_attachment(volume_name, options);
+  if (options.allows_stale_memory) allow_stale_memory(*attachment);
   // Without the VolumeLock, so that a detach can end the wait.
   attachment->wait_until_attached(kAttachTimeout);
   const std::optional<AttachmentInfo> info = attachment->get_info();
@@ -202,6 +203,16 @@ AttachmentInfo AttachmentManager::attach_volume(const VolumeName& volume_name,
                             to_string(volume_name), kAttachTimeout.count()));
   }
   return *info;
+}
+
+void AttachmentManager::allow_stale_memory(Attachment& attachment) {
+  const VolumeLock lock(*this, attachment.get_volume_id());
+  if (find_attachment(attachment.get_volume_id()).get() != &attachment) return;
+  attachment.allow_stale_memory();
+  try_save_record(attachment);
+  const AttachmentRecord& record = attachment.get_record();
+  logging::log_info("allowed stale guest memory until the detach",
+                    {{"tenant", record.tenant}, {"volume", record.volume_name}});
 }
 
 AttachmentInfo AttachmentManager::export_over_tcp(const VolumeName& volume_name) {

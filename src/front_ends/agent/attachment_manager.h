@@ -74,6 +74,7 @@ class AttachmentManager {
   void save_connected_clients(bool is_final);
   void record_disconnected_clients(const Attachment& attachment);
   void close_predecessors(const wire::Lease& lease);
+  void allow_stale_memory(Attachment& attachment);
   bool has_current_lease(const Attachment& attachment) const;
   std::shared_ptr<Attachment> export_lease(const wire::Lease& lease, CoreBooking booking,
                                            bool has_handed_over);

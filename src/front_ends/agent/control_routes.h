@@ -9,7 +9,8 @@
 namespace keel::agent {
 
 // POST {"volume_name": text, "force": boolean, "vhost": boolean, "standby": boolean,
-// "allow_reconnect": boolean, "caller_process_ids": [number]} returns an AttachmentInfo.
+// "allow_reconnect": boolean, "allow_stale_memory": boolean, "caller_process_ids": [number]}
+// returns an AttachmentInfo.
 inline constexpr const char* kAttachRoute = "/v1/attach";
 // POST {"volume_name": text, "force": boolean} returns {}.
 inline constexpr const char* kDetachRoute = "/v1/detach";

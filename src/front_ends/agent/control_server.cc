@@ -48,6 +48,7 @@ AttachOptions get_attach_options(const json& body) {
           .protocol = body.value("vhost", false) ? Protocol::kVhost : Protocol::kNbd,
           .is_standby = body.value("standby", false),
           .allows_reconnect = body.value("allow_reconnect", false),
+          .allows_stale_memory = body.value("allow_stale_memory", false),
           .caller_process_ids = body.value("caller_process_ids", std::vector<int>{})};
 }
 

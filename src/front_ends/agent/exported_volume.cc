@@ -31,6 +31,7 @@ ExportedVolume::ExportedVolume(Core& core, CoreBooking booking, const Attachment
       save_signal_(environment.save_signal),
       status_(status),
       recorded_size_bytes_(record.size_bytes),
+      allows_stale_memory_(record.allows_stale_memory),
       former_names_(record.former_names),
       is_read_only_(record.is_read_only),
       protocol_(record.protocol),
@@ -101,9 +102,16 @@ void ExportedVolume::release_handover() {
   held_volume_->refresh_report();
 }
 
+void ExportedVolume::allow_stale_memory() {
+  allows_stale_memory_ = true;
+  export_->on_volume_change();
+}
+
 AttachmentInfo ExportedVolume::get_info() const {
   AttachmentInfo info = info_;
   info.connection_count = export_->get_connection_count();
+  // The export notices the permission only in its next slice.
+  info.has_stale_memory = export_->has_stale_memory() && !allows_stale_memory_;
   if (held_volume_) info.failover_count = held_volume_->get_statistics().failover_count;
   return info;
 }

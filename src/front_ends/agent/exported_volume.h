@@ -63,6 +63,7 @@ class ExportedVolume final : private nbd::Volume {
   void set_recorded_size(std::uint64_t size_bytes);
   // Lets a handover that waits for the record take effect.
   void release_handover();
+  void allow_stale_memory();
   AttachmentInfo get_info() const;
   VolumeSample get_sample() const;
   CoreShare get_core_share() const { return booking_->get_share(); }
@@ -75,6 +76,7 @@ class ExportedVolume final : private nbd::Volume {
   bool is_size_current() const override { return is_size_current_; }
   bool is_size_recorded() const override { return info_.size_bytes <= recorded_size_bytes_; }
   bool has_handed_over() const override;
+  bool allows_stale_memory() const override { return allows_stale_memory_; }
   bool has_name(std::string_view name) const override;
   bool is_read_only() const override { return is_read_only_; }
   std::span<const Snapshot> get_base_snapshots() const override;
@@ -97,6 +99,7 @@ class ExportedVolume final : private nbd::Volume {
   std::uint64_t recorded_size_bytes_;
   bool is_size_current_ = false;
   bool is_standby_source_ = false;  // At the last change of the lease.
+  bool allows_stale_memory_;
   std::set<std::string> former_names_;
   const bool is_read_only_;
   const Protocol protocol_;

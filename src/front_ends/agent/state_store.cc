@@ -22,7 +22,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttachmentRecord, volume_name, volume_id, lea
                                    size_bytes, tenant, is_read_only, reservation_iops,
                                    base_snapshot_names, protocol, lock_id, lineage_id, former_names,
                                    base_snapshot_sequences, is_superseded, core_index, core_count,
-                                   has_handed_over)
+                                   has_handed_over, allows_stale_memory)
 
 namespace {
 
@@ -81,6 +81,7 @@ std::vector<AttachmentRecord> StateStore::load_records() const {
       json.emplace("core_index", 0);
       json.emplace("core_count", 0);
       json.emplace("has_handed_over", false);
+      json.emplace("allows_stale_memory", false);
       AttachmentRecord record = json;
       api::validate_attachment_name(record.volume_name);
       records.push_back(std::move(record));

@@ -17,11 +17,15 @@ class VolumeExport : public Task {
   // so a client that reconnects sends them again.
   virtual void close() = 0;
 
-  // The volume may have grown, or its size may have become current or recorded.
+  // The volume may have grown, its size may have become current or recorded, or it may have begun
+  // to allow stale memory.
   virtual void on_volume_change() {}
 
   // Includes closed connections whose requests are incomplete.
   virtual std::size_t get_connection_count() const = 0;
+
+  // Whether a migrated guest's requests wait, because its memory can lack the data of reads.
+  virtual bool has_stale_memory() const { return false; }
 };
 
 }  // namespace keel::nbd

@@ -21,9 +21,16 @@ Message create_inflight_file(InflightDescription description) {
       .with_descriptor(create_memory_file("keel-inflight", description.range.size_bytes));
 }
 
+// Call it once QEMU has merged the dirty log or is about to, or has ended the migration.
+void clear_logged_state(Queue& queue) {
+  if (queue.ring && queue.ring->get_memory_state() == MemoryState::kLogged)
+    queue.ring->set_memory_state(MemoryState::kComplete);
+}
+
 }  // namespace
 
 std::size_t Device::run_slice(std::size_t slice_bytes) {
+  if (has_stale_memory_ && context_.volume.allows_stale_memory()) clear_stale_state();
   const std::size_t cost = dispatcher_.run_slice(slice_bytes);
   if (!memory_.has_pages_to_mark()) return cost;
   memory_.mark_next_pages();
@@ -64,6 +71,7 @@ std::optional<Message> Device::execute_message(Message& message) {
       may_be_reconnecting_ &= is_running();
       return get_config(message.get_object<ConfigHeader>());
     case MessageType::kGetInflightFile:
+      has_created_inflight_file_ = true;
       return create_inflight_file(message.get_object<InflightDescription>());
     case MessageType::kGetQueueBase:
       return stop_queue(message.get_object<vhost_vring_state>().index);
@@ -147,6 +155,7 @@ std::uint64_t Device::get_offered_features() const {
 void Device::set_features(std::uint64_t features) {
   features_ = features;
   memory_.set_logging((features & make_mask(VHOST_F_LOG_ALL)) != 0);
+  if (!memory_.is_logging()) std::ranges::for_each(queues_, clear_logged_state);
   // The migration began before this connection, and QEMU discards the log of one that ends.
   if (memory_.is_logging() && !has_started_queue_) memory_.start_marking_all_pages();
 }
@@ -214,6 +223,7 @@ void Device::start_queue(std::uint32_t index, reactor::FileDescriptor kick_event
             ? reinterpret_cast<InflightLog*>(inflight_logs_.get_bytes().data())[index]
             : queue.private_log;
     queue.ring.emplace(memory_, queue.size, queue.addresses, log);
+    check_memory_state(queue);
   }
   queue.is_enabled |= (features_ & make_mask(kFeatureProtocolFeatures)) == 0;
   queue.wake();
@@ -223,10 +233,57 @@ void Device::start_queue(std::uint32_t index, reactor::FileDescriptor kick_event
 
 Message Device::stop_queue(std::uint32_t index) {
   Queue& queue = get_queue(index);
+  clear_logged_state(queue);
   queue.stop();
   if (!is_running()) may_be_reconnecting_ = false;
+  has_stale_memory_ &= is_running();
   resume_queues();
   return make_message(MessageType::kGetQueueBase, vhost_vring_state{index, queue.base_index});
+}
+
+// Every ring gets the state, so that the destination serves none before it sees one.
+void Device::record_logged_read(const Ring& ring) {
+  if (ring.get_memory_state() == MemoryState::kLogged) return;
+  for (Queue& queue : queues_) {
+    if (queue.ring) queue.ring->set_memory_state(MemoryState::kLogged);
+  }
+}
+
+// A source that reconnects keeps its inflight file, and its memory is complete.
+void Device::check_memory_state(Queue& started_queue) {
+  if (has_created_inflight_file_ && started_queue.ring->get_memory_state() == MemoryState::kLogged)
+    started_queue.ring->set_memory_state(MemoryState::kStale);
+  if (!memory_.is_logging()) clear_logged_state(started_queue);
+  const auto is_stale = [](const Queue& queue) {
+    return queue.ring && queue.ring->get_memory_state() == MemoryState::kStale;
+  };
+  if (std::ranges::none_of(queues_, is_stale)) return;
+  if (context_.volume.allows_stale_memory()) return clear_stale_state();
+  has_stale_memory_ = true;
+  for (Queue& queue : queues_) {
+    if (!queue.ring) continue;
+    queue.ring->set_memory_state(MemoryState::kStale);
+    queue.has_failed = true;
+  }
+  if (std::exchange(has_logged_stale_memory_, true)) return;
+  logging::log_error(
+      "a guest migrated while its QEMU was disconnected from the source's agent, so its memory can "
+      "lack the data of reads, and its requests wait; end this QEMU and resume the source's, or "
+      "attach again with --allow-stale-memory if the guest read nothing during this migration "
+      "before that disconnection",
+      {{"volume_id", context_.serial_number}});
+}
+
+// A ring that is also corrupt fails again at its next request.
+void Device::clear_stale_state() {
+  has_stale_memory_ = false;
+  for (Queue& queue : queues_) {
+    if (!queue.ring) continue;
+    if (queue.ring->get_memory_state() == MemoryState::kStale)
+      queue.ring->set_memory_state(MemoryState::kComplete);
+    queue.has_failed = false;
+    queue.wake();
+  }
 }
 
 bool Device::is_running() const {
@@ -263,6 +320,7 @@ void Device::check_memory() const {
 
 void Device::close() {
   dispatcher_.close();
+  has_stale_memory_ = false;
   for (Queue& queue : queues_) queue.stop();
 }
 

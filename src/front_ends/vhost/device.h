@@ -38,6 +38,8 @@ class Device {
   // QEMU starts the queues of a stopped guest only after a reconnection, which begins with
   // kSetOwner and reads no configuration before them. Returns whether the next start can be such.
   bool may_be_reconnecting() const { return may_be_reconnecting_; }
+  // Returns whether the running queues wait because of MemoryState::kStale.
+  bool has_stale_memory() const { return has_stale_memory_; }
 
  private:
   std::optional<Message> execute_message(Message& message);
@@ -54,6 +56,9 @@ class Device {
   Queue& get_queue(std::uint32_t index);
   void start_queue(std::uint32_t index, reactor::FileDescriptor kick_event);
   Message stop_queue(std::uint32_t index);
+  void check_memory_state(Queue& started_queue);
+  void clear_stale_state();
+  void record_logged_read(const Ring& ring);
   bool is_running() const;
   void resume_queues();
 
@@ -61,10 +66,14 @@ class Device {
   std::uint64_t features_ = 0;
   bool has_started_queue_ = false;
   bool may_be_reconnecting_ = false;
+  bool has_created_inflight_file_ = false;
+  bool has_stale_memory_ = false;
+  bool has_logged_stale_memory_ = false;
   GuestMemory memory_;
   Mapping inflight_logs_;
   std::deque<Queue> queues_;
-  RequestDispatcher dispatcher_{context_, memory_};
+  RequestDispatcher dispatcher_{context_, memory_,
+                                [this](const Ring& ring) { record_logged_read(ring); }};
   std::optional<MessageSocket> back_end_channel_;
   std::uint64_t announced_size_bytes_ = 0;
   std::uint64_t read_size_bytes_ = 0;  // In the last reply to kGetConfig.

@@ -54,7 +54,8 @@ DriverQueue::DriverQueue(DriverMemory& memory, std::uint16_t size)
       size_(size),
       table_address_(memory.allocate(size * sizeof(vring_desc))),
       available_address_(memory.allocate(sizeof(vring_avail) + size * sizeof(std::uint16_t))),
-      used_address_(memory.allocate(sizeof(vring_used) + size * sizeof(vring_used_elem))),
+      used_address_(memory.allocate(sizeof(vring_used) + size * sizeof(vring_used_elem) +
+                                    sizeof(std::uint16_t))),
       kick_event_(create_event()),
       call_event_(create_event()),
       slots_(size),

@@ -27,6 +27,7 @@ class Export final : public nbd::VolumeExport, private io::SocketObserver {
   void close() override;
   void on_volume_change() override { context_.request_slice(); }
   std::size_t get_connection_count() const override { return session_ ? 1 : 0; }
+  bool has_stale_memory() const override { return session_ && session_->has_stale_memory(); }
 
  private:
   std::size_t run_slice(std::size_t slice_bytes) override;

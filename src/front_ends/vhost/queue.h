@@ -50,7 +50,7 @@ class Queue : public ListNode<>,
   bool is_stopping = false;  // stop() resets it.
 
   std::optional<Ring> ring;   // Present while the queue is running.
-  bool has_failed = false;    // The guest has corrupted the ring. stop() resets it.
+  bool has_failed = false;    // The ring is corrupt, or MemoryState::kStale. stop() resets it.
   InflightLog private_log{};  // For a front end that keeps none.
 
  private:

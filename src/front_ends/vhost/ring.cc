@@ -63,9 +63,11 @@ void Ring::translate_addresses(const vhost_vring_addr& addresses) {
   available_ = reinterpret_cast<vring_avail*>(
       translate_area(memory_, addresses.avail_user_addr,
                      sizeof(vring_avail) + size_ * sizeof(std::uint16_t), VRING_AVAIL_ALIGN_SIZE));
-  used_ = reinterpret_cast<vring_used*>(
-      translate_area(memory_, addresses.used_user_addr,
-                     sizeof(vring_used) + size_ * sizeof(vring_used_elem), VRING_USED_ALIGN_SIZE));
+  const std::size_t used_bytes = sizeof(vring_used) + size_ * sizeof(vring_used_elem);
+  std::byte* const used_area = translate_area(
+      memory_, addresses.used_user_addr, used_bytes + sizeof(MemoryState), VRING_USED_ALIGN_SIZE);
+  used_ = reinterpret_cast<vring_used*>(used_area);
+  memory_state_ = reinterpret_cast<MemoryState*>(used_area + used_bytes);
   used_guest_address_ = addresses.log_guest_addr;
 }
 
@@ -170,6 +172,11 @@ void Ring::unmark_published_requests() {
 void Ring::set_kicks_enabled(bool is_enabled) {
   std::atomic_ref{used_->flags}.store(is_enabled ? 0 : VRING_USED_F_NO_NOTIFY);
   mark_used_field_dirty(used_->flags);
+}
+
+void Ring::set_memory_state(MemoryState state) {
+  std::atomic_ref{*memory_state_}.store(state);
+  mark_used_field_dirty(*memory_state_);
 }
 
 }  // namespace keel::vhost

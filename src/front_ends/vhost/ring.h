@@ -17,6 +17,15 @@ struct InflightLog {
 };
 static_assert(sizeof(InflightLog) == 1026);
 
+// Tells a migration's destination whether the guest's memory is complete. It is in the used ring's
+// avail_event, which a driver zeroes and otherwise ignores without VIRTIO_RING_F_EVENT_IDX. QEMU
+// sends the used ring again at the end of a connection, although it discards the dirty log.
+enum class MemoryState : std::uint16_t {
+  kComplete = 0,
+  kLogged = 0x4b4c,  // Only the dirty log may show the buffers of some completed reads.
+  kStale = 0x4b53,   // The memory may have migrated without that log.
+};
+
 // The device's side of a split virtqueue. A request is named by its head, the index of its first
 // descriptor. The guest may write anything to the rings at any time, and harms only its own I/O.
 //
@@ -63,6 +72,9 @@ class Ring {
   // A request that arrived while kicks were disabled has none, so check has_request() afterwards.
   void set_kicks_enabled(bool is_enabled);
 
+  MemoryState get_memory_state() const { return std::atomic_ref{*memory_state_}.load(); }
+  void set_memory_state(MemoryState state);
+
  private:
   struct TakenRequest {
     std::uint16_t head = 0;
@@ -83,6 +95,7 @@ class Ring {
   Bytes descriptor_table_;
   vring_avail* available_ = nullptr;
   vring_used* used_ = nullptr;
+  MemoryState* memory_state_ = nullptr;
   std::uint64_t used_guest_address_ = 0;
 
   std::vector<TakenRequest> taken_requests_;    // By the slot of the used ring.

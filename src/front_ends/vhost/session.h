@@ -34,6 +34,7 @@ class Session : private io::SocketObserver {
   // requires is_finished(), and only the destructor may follow.
   reactor::FileDescriptor release_descriptors(std::vector<reactor::FileDescriptor>& descriptors);
 
+  bool has_stale_memory() const { return device_.has_stale_memory(); }
   bool is_alive() const { return !is_closed_ && !socket_.has_hung_up(); }
   bool is_finished() const { return is_closed_ && !device_.has_requests_in_flight(); }
 

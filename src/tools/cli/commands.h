@@ -38,6 +38,7 @@ struct AttachFlags {
   bool is_vhost = false;
   bool is_standby = false;
   bool allows_reconnect = false;
+  bool allows_stale_memory = false;
 };
 
 // `flags` and `is_forced` must outlive `command`.

@@ -37,6 +37,16 @@ void add_export_problems(api::ClusterStatus& status) {
       add_problem(status,
                   fmt::format("volume {} waits on this host for a controller or its nodes", name));
     }
+    if (attachment.has_stale_memory) {
+      add_problem(
+          status,
+          fmt::format(
+              "volume {} serves no request on this host, because its guest migrated "
+              "while QEMU was disconnected from the source's agent; end this QEMU and resume the "
+              "source's, or attach again with --allow-stale-memory if the guest read nothing "
+              "during this migration before that disconnection",
+              name));
+    }
   }
 }
 

@@ -265,6 +265,10 @@ void add_attach_command(CLI::App& group) {
       ->excludes("--force");
   command.add_flag("--allow-reconnect", flags->allows_reconnect,
                    "Let clients that were fenced, or disconnected by force, continue");
+  command
+      .add_flag("--allow-stale-memory", flags->allows_stale_memory,
+                "Until the detach, serve a migrated guest whose memory can lack the data of reads")
+      ->needs("--vhost");
 }
 
 void add_salvage_command(CLI::App& group) {
@@ -351,7 +355,8 @@ void attach_volume(const std::string& name, const AttachFlags& flags, Format for
         name, {.is_forced = flags.is_forced,
                .protocol = flags.is_vhost ? agent::Protocol::kVhost : agent::Protocol::kNbd,
                .is_standby = flags.is_standby,
-               .allows_reconnect = flags.allows_reconnect});
+               .allows_reconnect = flags.allows_reconnect,
+               .allows_stale_memory = flags.allows_stale_memory});
   });
   if (flags.is_over_tcp) attachment = client.export_over_tcp(name);
   if (format == Format::kJson) return print_json(attachment);

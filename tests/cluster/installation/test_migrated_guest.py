@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import time
 
@@ -9,7 +10,7 @@ import nbd
 import pytest
 
 from harness import MIB, wait_until
-from qtest_guest import BAR_ADDRESS, BLOCK_BYTES, BUFFER_ADDRESS, QtestGuest
+from qtest_guest import BAR_ADDRESS, BLOCK_BYTES, BUFFER_ADDRESS, USED_ADDRESS, QtestGuest
 
 # The agent checks a waiting request every 10 ms. A shorter time could only hide a failure.
 REPLAY_WAIT_SECONDS = 0.5
@@ -187,21 +188,102 @@ def test_destination_continues_with_the_data_of_a_read(cluster, source, destinat
     destination.write_block(3)
 
 
-def test_migration_without_an_agent_may_follow_a_cancelled_one(
-        cluster, source, destination, run_on_second_host, start_process, exit_stack):
+def attach_destination(run_on_second_host, *flags):
+    return json.loads(run_on_second_host("volume", "attach", "disk", "--vhost", "--standby",
+                                         "--json", *flags).stdout)
+
+
+def check_request_waits(run_on_second_host, destination):
+    """Submits a write of the guest's buffer."""
+    used_index = destination.read_integer("w", USED_ADDRESS + 2)
+    destination.submit_request(is_write=True)
+    time.sleep(2 * REPLAY_WAIT_SECONDS)
+    assert destination.read_integer("w", USED_ADDRESS + 2) == used_index
+    wait_until(lambda: attach_destination(run_on_second_host)["has_stale_memory"],
+               "the destination reports stale memory")
+
+
+def test_destination_does_not_write_a_stale_buffer(
+        cluster, run_on_second_host, source, destination):
+    read_during_migration(source, destination)
+    cluster.run_dev("kill", "agent")
+    source.finish_migration(destination)
+    source.process.send_signal(signal.SIGSTOP)
+    cluster.run_dev("start", "agent")
+    wait_for_attachment(cluster, "state", "attached")
+    check_request_waits(run_on_second_host, destination)
+
+    def get_health_error():
+        return run_on_second_host("cluster", "status", "--wait-healthy=0",
+                                  expected_exit_code=1).stderr
+    wait_until(lambda: re.search('"disk" serves no request.*resume.*--allow-stale-memory',
+                                 get_health_error()), "the wait for health names both remedies")
+    destination.kill_process()
+
+    reconnect_source(cluster, source)
+    source.call_qmp("cont")
+    source.fill_buffer(0)
+    source.submit_request(is_write=False)
+    source.wait_for_request()
+    assert source.read_integer("b", BUFFER_ADDRESS) == 1
+
+
+def cancel_migration_without_an_agent(cluster, source, destination):
     read_during_migration(source, destination)
     cluster.run_dev("kill", "agent")
     source.call_qmp("migrate_cancel")
     wait_until(lambda: source.call_qmp("query-migrate")["status"] == "cancelled",
                "the migration has ended")
     destination.kill_process()
-    second_destination = start_destination(run_on_second_host, start_process, exit_stack)
-    source.start_migration(second_destination)
-    source.finish_migration(second_destination)
+
+
+def migrate_and_restart_agent(cluster, source, destination):
+    source.start_migration(destination)
+    source.finish_migration(destination)
     source.kill_process()
     cluster.run_dev("start", "agent")
-    assert second_destination.read_integer("b", BUFFER_ADDRESS) == 1
+    assert destination.read_integer("b", BUFFER_ADDRESS) == 1
+
+
+def test_migration_without_an_agent_may_follow_a_cancelled_one(
+        cluster, source, destination, run_on_second_host, start_process, exit_stack):
+    cancel_migration_without_an_agent(cluster, source, destination)
+    # This permission ends with its attachment.
+    attach_destination(run_on_second_host, "--allow-stale-memory")
+    run_on_second_host("volume", "detach", "disk")
+    second_destination = start_destination(run_on_second_host, start_process, exit_stack)
+    migrate_and_restart_agent(cluster, source, second_destination)
+    check_request_waits(run_on_second_host, second_destination)
+
+    assert not attach_destination(run_on_second_host, "--allow-stale-memory")["has_stale_memory"]
+    second_destination.wait_for_request()
     second_destination.write_block(3)
+
+
+def test_stale_memory_may_be_allowed_before_the_migration(
+        cluster, source, destination, run_on_second_host, start_process, exit_stack):
+    cancel_migration_without_an_agent(cluster, source, destination)
+    attach_destination(run_on_second_host, "--allow-stale-memory")
+    second_destination = start_destination(run_on_second_host, start_process, exit_stack)
+    migrate_and_restart_agent(cluster, source, second_destination)
+    second_destination.write_block(3)
+
+
+def test_permission_for_stale_memory_lasts_through_a_restart_until_the_detach(cluster):
+    def is_permission_recorded():
+        record_path, = cluster.directory.glob("agent/state/*.attachment")
+        return json.loads(record_path.read_text())["allows_stale_memory"]
+
+    cluster.create_volume("disk", "4MiB")
+    cluster.run_keel("volume", "attach", "disk", "--allow-stale-memory", expected_exit_code=2)
+    cluster.attach_volume("disk", "--vhost", "--allow-stale-memory")
+    cluster.reconfigure_process("agent")
+    wait_for_attachment(cluster, "state", "attached")
+    cluster.attach_volume("disk", "--vhost")
+    assert is_permission_recorded()
+    cluster.detach_volume("disk")
+    cluster.attach_volume("disk", "--vhost")
+    assert not is_permission_recorded()
 
 
 @pytest.mark.xfail(reason="QEMU discards the dirty log of a connection that ends",

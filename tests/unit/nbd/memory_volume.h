@@ -24,6 +24,7 @@ class MemoryVolume : public Volume, public io::Poller {
   bool is_size_current() const override { return has_lease; }
   bool is_size_recorded() const override { return has_recorded_size; }
   bool has_handed_over() const override { return is_handed_over; }
+  bool allows_stale_memory() const override { return is_stale_memory_allowed; }
   bool is_read_only() const override { return !base_snapshots.empty(); }
   std::span<const Snapshot> get_base_snapshots() const override { return base_snapshots; }
   bool is_fenced() const override { return completion_code == StatusCode::kFenced; }
@@ -71,6 +72,7 @@ class MemoryVolume : public Volume, public io::Poller {
   bool is_paused = false;
   bool has_lease = true;
   bool is_handed_over = false;
+  bool is_stale_memory_allowed = false;
   bool has_recorded_size = true;
   StatusCode completion_code = StatusCode::kOk;
 

@@ -115,5 +115,129 @@ TEST_F(ReconnectedSourceTest, ConnectionThatStartsWithLoggingMarksAllMemory) {
   EXPECT_EQ(std::ranges::count(log.get_bytes(), std::byte{0xff}), kLogBytes);
 }
 
+// The front end is both the source and the destination, whose inflight file is new.
+class LostDirtyLogTest : public ExportFixture {
+ protected:
+  LostDirtyLogTest() {
+    call(make_message(MessageType::kSetLogBase, FileRange{kLogBytes}).with_descriptor(log_file_));
+    set_logging(true);
+  }
+
+  void set_logging(bool is_logging) {
+    call(make_message(MessageType::kSetFeatures,
+                      make_mask(VIRTIO_F_VERSION_1, kFeatureProtocolFeatures) |
+                          (is_logging ? make_mask(VHOST_F_LOG_ALL) : 0)));
+  }
+  void complete_request(Operation operation) { wait_for(submit(operation, 0, 512)); }
+  void reconnect() {
+    crash_export();
+    start_export();
+    connect(*guest);
+  }
+  void start_destination() {
+    guest->discard_inflight_file();
+    reconnect();
+  }
+  // Submits a write to each queue.
+  std::size_t count_served_queues() {
+    volume.submission_count = 0;
+    for (const std::size_t queue_index : {0, 1}) submit(Operation::kWrite, 0, 512, queue_index);
+    run_until_idle();
+    return volume.submission_count;
+  }
+
+ private:
+  static constexpr std::size_t kLogBytes = DriverMemory::kSizeBytes / 4096 / 8;
+
+  reactor::FileDescriptor log_file_ = create_memory_file("log", kLogBytes);
+};
+
+TEST_F(LostDirtyLogTest, DestinationServesNoQueueUntilAReset) {
+  complete_request(Operation::kRead);
+  start_destination();
+  EXPECT_EQ(count_served_queues(), 0);
+  stop_queues();
+  start_queues();
+  reconnect();
+  EXPECT_EQ(count_served_queues(), 0);
+
+  guest = std::make_unique<FrontEnd>(2, kQueueSize);
+  connect(*guest);
+  EXPECT_EQ(count_served_queues(), 2);
+}
+
+TEST_F(LostDirtyLogTest, PermissionReleasesTheWaitingRequestsAndClearsTheMark) {
+  complete_request(Operation::kRead);
+  start_destination();
+  EXPECT_EQ(count_served_queues(), 0);
+  EXPECT_TRUE(volume_export->has_stale_memory());
+  volume.is_stale_memory_allowed = true;
+  volume_export->on_volume_change();
+  run_until_idle();
+  EXPECT_EQ(volume.submission_count, 2);
+  EXPECT_FALSE(volume_export->has_stale_memory());
+
+  volume.is_stale_memory_allowed = false;
+  start_destination();
+  EXPECT_EQ(count_served_queues(), 2);
+}
+
+TEST_F(LostDirtyLogTest, PermissionMayPrecedeTheMigration) {
+  complete_request(Operation::kRead);
+  volume.is_stale_memory_allowed = true;
+  start_destination();
+  EXPECT_FALSE(volume_export->has_stale_memory());
+  EXPECT_EQ(count_served_queues(), 2);
+
+  volume.is_stale_memory_allowed = false;
+  start_destination();
+  EXPECT_EQ(count_served_queues(), 2);
+}
+
+TEST_F(LostDirtyLogTest, PermissionDuringAPauseAppliesAtTheResumption) {
+  complete_request(Operation::kRead);
+  start_destination();
+  stop_queues();
+  EXPECT_FALSE(volume_export->has_stale_memory());
+  volume.is_stale_memory_allowed = true;
+  start_queues();
+  EXPECT_EQ(count_served_queues(), 2);
+}
+
+TEST_F(LostDirtyLogTest, QueueThatTheSourceHadStoppedWaitsToo) {
+  complete_request(Operation::kRead);
+  call(make_message(MessageType::kGetQueueBase, vhost_vring_state{0, 0}));
+  start_destination();
+  EXPECT_EQ(count_served_queues(), 0);
+}
+
+TEST_F(LostDirtyLogTest, DestinationServesAfterTheSourceHasStoppedItsQueues) {
+  complete_request(Operation::kRead);
+  stop_queues();
+  start_destination();
+  EXPECT_EQ(count_served_queues(), 2);
+}
+
+TEST_F(LostDirtyLogTest, DestinationServesIfOnlyWritesWereLogged) {
+  complete_request(Operation::kWrite);
+  start_destination();
+  EXPECT_EQ(count_served_queues(), 2);
+}
+
+TEST_F(LostDirtyLogTest, CancelledMigrationDoesNotAffectTheNext) {
+  complete_request(Operation::kRead);
+  set_logging(false);
+  start_destination();
+  EXPECT_EQ(count_served_queues(), 2);
+}
+
+TEST_F(LostDirtyLogTest, SourceThatReconnectsAfterACancellationServesAndMayMigrate) {
+  complete_request(Operation::kRead);
+  reconnect();
+  EXPECT_EQ(count_served_queues(), 2);
+  start_destination();
+  EXPECT_EQ(count_served_queues(), 2);
+}
+
 }  // namespace
 }  // namespace keel::vhost
