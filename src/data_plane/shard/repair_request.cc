@@ -147,6 +147,8 @@ void RepairRequest::use_copy(const Extent& copy, const wire::ReceivedList& list)
     return unwritten_ranges_.add_range({list.complete_through, copy.first_block, copy.block_count},
                                        layer_, list.dropped_through);
   }
+  // A witness that has dropped writes which this member lacks may have dropped a snapshot too.
+  if (list.dropped_through > get_member().get_store().get_state().settled_through) return;
   const Extent damaged{damaged_extents_[extent_index_].sequence, copy.first_block,
                        copy.block_count};
   const Sequence current_through = std::max(copy.sequence, list.complete_through);

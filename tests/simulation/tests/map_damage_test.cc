@@ -1,4 +1,6 @@
+#include "control_plane/controller/logic/volumes/snapshots.h"
 #include "simulation/tests/script_fixture.h"
+#include "simulation/world/map_pages.h"
 
 namespace keel::simulation {
 namespace {
@@ -56,6 +58,47 @@ TEST_F(MapDamageTest, ReadOfALostBlockFailsOnceTheSilentReplicaIsGivenUp) {
   cluster_.run_for(90s);
   ASSERT_TRUE(outcome->has_value());
   EXPECT_EQ((*outcome)->code, StatusCode::kCorrupt);
+}
+
+class LostSnapshotMarkerTest : public ScriptFixture {
+ protected:
+  // No heartbeat raises a store's generation during the snapshot.
+  LostSnapshotMarkerTest() : ScriptFixture({.heartbeat_interval = 2s, .scrub_interval = 10s}) {}
+};
+
+// A returns with a corrupt map, and without a snapshot that the witness has dropped meanwhile.
+TEST_F(LostSnapshotMarkerTest, RepairFromTheWitnessDoesNotPassTheSnapshot) {
+  LeaseSession& holder = attach(h1_);
+  write(holder, kX);
+  write(holder, kY);
+  cluster_.run_for(3s);
+  const std::uint64_t generation = a_.find_serving_store()->get_generation();
+  wait_until([&] { return a_.find_serving_store()->get_generation() > generation; });
+  cluster_.run_for(50ms);
+  DiskImage image = a_.draw_crash_image(context_.random);
+  for (const std::uint64_t block : list_map_pages(image)) image.flip_bit(block, 0);
+  cluster_.get_control_plane().execute([&](const auto& logic) {
+    return controller::plan_snapshot_creation(logic, {volume_.name, "snapshot", "request"}, 0);
+  });
+  wait_until([&] { return !cluster_.get_record(volume_).is_snapshot_pending; });
+  write(holder, kX);
+  h1_.crash(CrashKind::kPowerLoss);
+  a_.crash(CrashKind::kPowerLoss);
+  a_.record_bit_rot();
+  a_.replace_disk(image);
+  a_.start();
+  const MemberId member_id = get_stripe().members[0].member_id;
+  for (const SimulatedNode* source : {&b_, &w_}) partition(a_.get_host(), source->get_host());
+  LeaseSession& successor = attach(h2_);
+  write(successor, kX);
+  cluster_.run_for(2s);
+
+  heal(a_.get_host(), w_.get_host());
+  cluster_.run_for(30s);
+  heal(a_.get_host(), b_.get_host());
+  wait_until_clean(successor);
+  ASSERT_EQ(get_stripe().members[0].member_id, member_id);
+  EXPECT_EQ(get_member(a_).get_snapshot_count(), 1);
 }
 
 class TailScrubTest : public ScriptFixture {
