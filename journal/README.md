@@ -161,6 +161,7 @@ Each entry is named after the first script or test that showed its bug.
 - [Attached snapshots used space that admission had sold](bug-attached-snapshots-use-unbooked-space.md)
 - [The audit log lost changes, and the restore did not notice](bug-audit-log-rotation-revives-token.md)
 - [The agent forgot a client that had yet to reconnect](bug-awaited-client-is-forgotten.md)
+- [After one bad sector, a checkpoint discarded map pages with temporary errors](bug-bad-sector-discards-other-pages.md)
 - [The benchmark reported cap misses that did not happen](bug-bench-reports-false-cap-miss.md)
 - [Block status requests delayed their neighbors](bug-block-status-stalls-agent-core.md)
 - [Windows against a link's queue cut two reservations](bug-bulk-tenants-starve-recovery.md)
@@ -175,11 +176,15 @@ Each entry is named after the first script or test that showed its bug.
 - [A takeover trusted a restarted member](bug-corrupt-log-end-loses-write.md)
 - [The repair of a corrupt map page can fill its store](bug-corrupt-map-page-fills-store.md)
 - [A takeover that could not read a tail never ended](bug-corrupt-tail-block-blocks-takeover.md)
+- [A crash during the start drops the saved vhost-user sessions](bug-crash-during-start-drops-session.md)
+- [A crash just after a handover lost its record](bug-crash-forgets-handover.md)
 - [A volume was confirmed before any backup had its key](bug-creation-precedes-backup.md)
 - [Degraded stripes fail over when the whole network becomes slow](bug-degraded-stripes-fail-over-on-slow-network.md)
+- [A delayed heartbeat gave up a store, and a takeover lost its write](bug-delayed-heartbeat-gives-up-store.md)
 - [A dead TCP client's writes replaced its successor's](bug-delayed-tcp-write-replaces-successor.md)
 - [A lease was mistaken for an attachment](bug-delete-attached-volume-during-repair.md)
 - [A deletion dropped the I/O that was still queued](bug-delete-drops-queued-usage.md)
+- [With a node down, a deletion's space was sold before it was free](bug-deletion-with-node-down-refuses-writes.md)
 - [A restart disconnected a stopped guest](bug-destination-restart-hangs-guest.md)
 - [A detach just after a restore fenced a migration's destination](bug-detach-after-restore-fences-destination.md)
 - [A detach closed an idle connection while another still wrote](bug-detach-closes-idle-connection-early.md)
@@ -211,6 +216,7 @@ Each entry is named after the first script or test that showed its bug.
 - [Trims of empty ranges used up a full store's reserve](bug-full-store-refuses-large-trims.md)
 - [Writes waited without limit for a full witness](bug-full-witness-blocks-writes.md)
 - [Admission sold more than a core serves within the budgets](bug-fully-booked-cluster-misses-budget.md)
+- [A disk that could not read half of its blocks counted as healthy](bug-half-unreadable-disk-counts-as-healthy.md)
 - [A stuck request made a handover block the guest](bug-handover-waits-for-stuck-request.md)
 - [A hidden former client cannot attach again](bug-hidden-client-cannot-attach-again.md)
 - [Overlapping requests stalled a client core](bug-hot-block-stalls-agent-core.md)
@@ -240,7 +246,9 @@ Each entry is named after the first script or test that showed its bug.
 - [A missing member made a resize fail](bug-missing-member-refuses-resize.md)
 - [A modified client exceeds its cap](bug-modified-client-exceeds-cap.md)
 - [Names could contain C1 control characters](bug-name-accepts-c1-controls.md)
+- [An agent in a PID namespace forgot an idle client](bug-namespace-client-is-forgotten.md)
 - [Admission sold the space of orphans](bug-orphans-use-unbooked-space.md)
+- [A queue in the network gave no `busy` to a program that polls rarely](bug-overload-without-busy.md)
 - [An overloaded controller counted live nodes as down](bug-overloaded-controller-counts-nodes-down.md)
 - [One refused batch lost all of a host's claims](bug-oversized-claim-batch-loses-volumes.md)
 - [A restore never ended if a node's inventory exceeded 32 MiB](bug-oversized-inventory-blocks-restore.md)
@@ -256,6 +264,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A very slow device was never emptied](bug-rebalancer-ignores-very-slow-device.md)
 - [The rebalancer filled a disk that kept failing](bug-rebalancer-refills-failed-disk.md)
 - [The rebuild after a node's death failed admitted writes](bug-rebuild-fills-store.md)
+- [A rebuild took the space of a witness that nothing would free (partly fixed)](bug-rebuild-takes-needed-witness-space.md)
 - [A rebuild waited for the space of deleted snapshots](bug-rebuild-waits-for-deleted-snapshots.md)
 - [A resync exceeded the recovery limit](bug-recovery-exceeds-limit.md)
 - [A refused deletion had deleted snapshots](bug-refused-delete-removes-snapshots.md)
@@ -265,6 +274,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A removed node without an online store activated itself](bug-removed-node-reactivates-itself.md)
 - [After a rename, a restart changed the export's name](bug-rename-changes-export-name-at-restart.md)
 - [Renames broke retries](bug-rename-retry-fails.md)
+- [A repair from the witness cost a replica its snapshot](bug-repair-from-witness-skips-snapshot.md)
 - [A repeated detach left a stale replica that counted as clean](bug-repeated-detach-hides-stale-replica.md)
 - [Repeated reads were missing from the dirty log](bug-repeated-read-not-logged.md)
 - [Replacing a token took a node down](bug-replaced-token-takes-node-down.md)
@@ -275,6 +285,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A guest that was stopped during a restart sees no resize](bug-resize-after-paused-restart.md)
 - [A guest missed a resize during its pause](bug-resize-during-queue-stop.md)
 - [A restart during a queue's stop hung the guest](bug-restart-during-queue-stop-hangs-guest.md)
+- [A node's restart forgets its known corrupt blocks (open)](bug-restart-forgets-corrupt-blocks.md)
 - [A node's restart under 2,000 clients breaks the budgets](bug-restart-storm-widens-tail.md)
 - [A restore adopted members that a salvage had discarded](bug-restore-adopts-replica-discarded-by-salvage.md)
 - [A restore cancelled drains](bug-restore-cancels-drain.md)
@@ -292,6 +303,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A restore replayed the log of an earlier cluster](bug-restore-replays-log-of-previous-cluster.md)
 - [A claim reverted rates that the backup had](bug-restore-reverts-rates-in-backup.md)
 - [A deleted volume counted as attached after a restore](bug-restore-revives-holder-of-deleted-volume.md)
+- [A restore without logs made orphans of attached snapshots](bug-restore-without-logs-orphans-readers.md)
 - [A restored cluster accepted another cluster's store](bug-restored-cluster-accepts-foreign-store.md)
 - [A standby that detached during a restore stayed recorded](bug-restored-standby-cannot-detach.md)
 - [A sync skipped the blocks of a page that its target could not read](bug-resync-skips-blocks-after-read-error.md)
@@ -305,11 +317,13 @@ Each entry is named after the first script or test that showed its bug.
 - [A second restore ignored effects that had been rotated away](bug-second-restore-ignores-rotated-effects.md)
 - [Several volumes that skew onto one shard miss their reservations](bug-skewed-volumes-miss-reservations.md)
 - [One disk took its node's healthy shards down](bug-slow-disk-stops-heartbeats.md)
+- [Slow requests escaped the backlog limit](bug-slow-requests-escape-backlog-limit.md)
 - [One slow source stalled a shard's other copies](bug-slow-source-stalls-other-copies.md)
 - [Small writes waited behind their volume's large writes](bug-small-requests-wait-behind-own-large-write.md)
 - [Small writes waited behind their volume's throttled large write](bug-small-writes-wait-behind-throttled-write.md)
 - [An attached snapshot kept the caps from its attach](bug-snapshot-export-ignores-lowered-cap.md)
 - [A snapshot lacked a dead client's writes](bug-snapshot-misses-dead-client-writes.md)
+- [Snapshots overbooked a store that was offline](bug-snapshot-overbooks-offline-store.md)
 - [An attached snapshot could not fail over without a controller](bug-snapshot-reader-waits-for-controller.md)
 - [A snapshot rotation without heartbeats stopped a volume](bug-snapshot-rotation-hangs-volume-without-heartbeats.md)
 - [Rotating snapshots kept the scrubber from finishing](bug-snapshot-rotation-stalls-scrubber.md)
@@ -334,6 +348,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A disk that could be read but not written blocked a takeover for ever](bug-unwritable-disk-blocks-takeover.md)
 - [An agent dropped each lease that it could not record](bug-unwritable-state-directory.md)
 - [The upgrade from 0.1.0 fenced a volume that had been repaired](bug-upgrade-fences-repaired-volume.md)
+- [A very slow source still stalls a shard's other copies (open)](bug-very-slow-source-stalls-other-copies.md)
 - [Waiting attaches blocked every command of the agent](bug-waiting-attaches-block-agent-commands.md)
 - [Tests that had become weaker](bug-weakened-tests.md)
 - [Weighted shares err by more than 10%](bug-weighted-shares-err.md)
