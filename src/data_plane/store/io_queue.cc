@@ -55,6 +55,8 @@ Task IoQueue::transfer_blocks(TaskRunner& runner, IoKind kind, Address address,
 
 void IoQueue::complete(Request& request, bool is_success) {
   if (is_success && !request.is_write) outage_start_ = kNever;
+  if (is_success && request.offset_bytes < kSuperblockCount * kBlockBytes)
+    probe_failure_start_ = kNever;
   if (is_success && request.retry_block.empty()) {
     read_errors_.record_success(request.address, request.block_count);
   } else if (request.kind != IoKind::kDataRead) {
@@ -80,6 +82,8 @@ bool IoQueue::continue_retry(Request& request, bool is_success) {
     return true;
   }
   if (!is_success) {
+    probe_failure_start_ = std::min(probe_failure_start_, now_);
+    last_probe_failure_time_ = now_;
     outage_start_ = std::min(outage_start_, now_);
     if (now_ - outage_start_ >= kOutageTimeout)
       report_failure(request, ", and the device has failed all reads for seconds");

@@ -67,6 +67,11 @@ class IoQueue {
 
   const DeviceLoad& get_load() const { return load_; }
   bool has_failing_device() const { return read_errors_.has_failing_device(); }
+  // Whether both superblocks have failed their probes for kOutageTimeout, counted from `start_time`
+  // at the earliest. If the store has not failed by then, other reads have succeeded.
+  bool has_unreadable_superblocks(TimePoint start_time) const {
+    return std::max(start_time, probe_failure_start_) <= last_probe_failure_time_ - kOutageTimeout;
+  }
 
   // The device's size and its limit, as of the last update_size(), which returns whether they
   // changed.
@@ -123,6 +128,9 @@ class IoQueue {
   ReadErrors read_errors_;
   TimePoint now_;
   TimePoint outage_start_ = kNever;  // No read has succeeded since, not even of a superblock.
+  // No probe or write of a superblock has succeeded since probe_failure_start_.
+  TimePoint probe_failure_start_ = kNever;
+  TimePoint last_probe_failure_time_;
   Size size_ = read_size();
   DeviceLoad load_;
   ObjectPool<Request> request_pool_;

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "data_plane/store/map_page.h"
+#include "data_plane/store/superblock.h"
 
 namespace keel::store {
 namespace {
@@ -133,6 +134,10 @@ Task TreeMerger::wait_for_page(BlockPointer pointer, VolumeId volume_id, PageCac
     while (page.is_loading()) co_await store_.runner.wait();
     if (!page.has_temporary_error()) break;
     store_.page_retry_start = std::min(store_.page_retry_start, store_.io_queue.get_time());
+    // Without a readable superblock, the page's error would count as temporary for ever. This task
+    // is the checkpoint, which has not changed store_.superblock yet.
+    if (store_.io_queue.has_unreadable_superblocks(store_.page_retry_start))
+      co_await write_superblock(store_);
     const TimePoint retry_time = store_.io_queue.get_time() + kPageRetryInterval;
     while (store_.io_queue.get_time() < retry_time) co_await store_.runner.wait_until(retry_time);
     page = store_.cache.load_map_page(pointer, volume_id);

@@ -4,6 +4,7 @@
 
 #include "data_plane/store/format.h"
 #include "simulation/world/map_pages.h"
+#include "support/known_issue.h"
 #include "unit/store/store_driver.h"
 
 namespace keel::store {
@@ -69,6 +70,59 @@ TEST_F(UnreadablePagesTest, CheckpointWaitsForSeveralBadSectorsAtOnce) {
   driver_.run_until_idle();
   EXPECT_LT(driver_.get_time() - start_time, 2 * driver_.get_options().read_error_timeout);
   EXPECT_EQ(count_lost_blocks(), kMemberCount);
+}
+
+// One map page and both superblocks are bad sectors, so no probe shows that the device is readable.
+class UnreadableSuperblocksTest : public UnreadablePagesTest {
+ protected:
+  UnreadableSuperblocksTest() {
+    EXPECT_TRUE(driver_.get_image().read_block(bad_page_, bad_page_contents_));
+    driver_.get_image().mark_unreadable(bad_page_);
+    for (Address address = 0; address < kSuperblockCount; ++address)
+      driver_.get_image().mark_unreadable(address);
+    write_to_members();
+  }
+
+  // Reads every member each second. The successful reads keep the store from failing.
+  void run_with_reads(Duration duration) {
+    const TimePoint end_time = driver_.get_time() + duration;
+    while (driver_.get_time() < end_time) {
+      count_lost_blocks();
+      const TimePoint read_time = driver_.get_time() + 1s;
+      while (driver_.get_time() < read_time) {
+        if (!driver_.run_step()) return;
+      }
+    }
+  }
+
+  const std::uint64_t bad_page_ = std::ranges::min(pages_);
+  std::array<std::byte, kBlockBytes> bad_page_contents_;
+};
+
+TEST_F(UnreadableSuperblocksTest, CheckpointRewritesThemAndFindsTheBadSector) {
+  run_with_reads(2 * driver_.get_options().read_error_timeout);
+  ASSERT_EQ(driver_.get_store().get_status(), StoreStatus::kReady);
+  ASSERT_EQ(driver_.get_store().get_background_deadline(), kNever) << "the checkpoint still waits";
+  EXPECT_EQ(driver_.get_store().get_oldest_request_time(), kNever);
+  ASSERT_EQ(driver_.reopen(), StoreStatus::kReady);
+  EXPECT_EQ(count_lost_blocks(), 1);
+}
+
+TEST_F(UnreadableSuperblocksTest, CrashAfterTheRewriteLosesNothingIfThePageErrorWasTemporary) {
+  run_with_reads(10s);
+  driver_.get_image().write_block(bad_page_, bad_page_contents_);
+  ASSERT_EQ(driver_.reopen(), StoreStatus::kReady);
+  for (std::uint64_t member_id = 1; member_id <= kMemberCount; ++member_id) {
+    for (const std::uint64_t block_index : {0, 1}) {
+      EXPECT_EQ(driver_.read_block(driver_.get_member(member_id), block_index).state,
+                BlockState::kData);
+    }
+  }
+}
+
+TEST_F(UnreadableSuperblocksTest, StoreWithoutOtherReadsRewritesThem) {
+  driver_.run_until_idle();
+  test::expect_known_issue([&] { EXPECT_EQ(driver_.reopen(), StoreStatus::kReady); });
 }
 
 class FailingDeviceTest : public testing::Test {
