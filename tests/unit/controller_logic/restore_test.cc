@@ -4,6 +4,7 @@
 #include "control_plane/controller/logic/repair/salvage.h"
 #include "control_plane/controller/logic/restore/effect_replay.h"
 #include "control_plane/controller/logic/restore/volume_verification.h"
+#include "control_plane/controller/logic/volumes/rollback.h"
 #include "support/known_issue.h"
 #include "unit/controller_logic/planner_fixture.h"
 
@@ -43,6 +44,17 @@ class RestoreTest : public PlannerTest {
       tracker.load_record(key, state.get_key_revision(key), record);
     tracker.finish_snapshot(state.get_revision());
     effect_log_ = {tracker.make_checkpoint().value()};
+  }
+
+  // Appends to the copied effect log the deletion of a rolled-back volume.
+  void log_deletion(const VolumeRecord& volume) {
+    EffectTracker tracker;
+    const std::string key = get_record_key(volume);
+    const Revision revision = effect_log_.back().revision;
+    tracker.load_record(key, revision, volume);
+    tracker.finish_snapshot(revision);
+    tracker.make_checkpoint();
+    effect_log_.push_back(tracker.apply_writes(get_successor(revision), {{.key = key}}).value());
   }
 
   void keep_recorded_generations() {
@@ -388,6 +400,30 @@ TEST_F(RestoreTest, LoggedRollbackKeepsTheMembersThatNoStoreHasCreated) {
   finish_restore();
   ASSERT_EQ(state.get_volume("a").volume_id, volume.volume_id);
   EXPECT_THAT(list_member_nodes(), testing::SizeIs(3));
+}
+
+// No inventory shows the later lease, because the nodes have deleted the predecessor's members.
+TEST_F(RestoreTest, FormerHolderOfADeletedPredecessorStaysFenced) {
+  wire::Lease former_lease = attach_volume();
+  former_lease.is_takeover = false;
+  detach_volume(make_clean_report(reach_epoch(), 1));
+  VolumeRecord predecessor = state.get_volume("a");
+  VolumeRecord successor = split_lineage(predecessor, VolumeId{1}, "request");
+  successor.stripes = predecessor.stripes;
+  for (Member& member : successor.stripes[0].members)
+    member.member_id = get_successor(member.member_id);
+  ASSERT_TRUE(commit_transaction({state.make_write(predecessor), state.make_write(successor)}));
+  copy_effect_log();
+  log_deletion(predecessor);
+
+  restore_backup();
+  ASSERT_EQ(state.find_volume(former_lease.volume_id), nullptr);
+  send_claim(former_lease);
+  finish_restore();
+  const api::LeaseUpdate update = send_report(make_clean_report(former_lease, 2));
+  EXPECT_TRUE(update.is_fenced);
+  EXPECT_TRUE(update.grants.empty());
+  EXPECT_EQ(state.get_volume("a").volume_id, successor.volume_id);
 }
 
 TEST_F(RestoreTest, StoreGetsNoListBeforeItsInventoryAndKeepsItsOrphans) {

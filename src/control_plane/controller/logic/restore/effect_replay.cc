@@ -105,15 +105,15 @@ EffectReplayResult replay_effects(std::vector<Effects> log, RestoredRecords& rec
   add_rolled_back_volumes(volume_effects, records);
   for (const VolumeEffect& effect : volume_effects) {
     VolumeRecord* volume = records.find_volume(effect.state.volume_id, effect.state.tenant);
-    if (volume == nullptr) {
-      // No holder can claim a volume that was never attached.
-      if (effect.state.lease_epoch != LeaseEpoch{} || effect.state.is_reader)
-        records.add_logged_volume(effect.state);
-    } else if (effect.is_deleted && volume->is_predecessor()) {
-      records.remove_predecessor(effect.state.volume_id);
-    } else {
+    if (volume != nullptr && !(effect.is_deleted && volume->is_predecessor())) {
       apply_logged_volume(effect.state, *volume);
+      continue;
     }
+    if (volume != nullptr) records.remove_predecessor(effect.state.volume_id);
+    // The logged lease_epoch fences a former holder that claims a volume without a record. No
+    // holder can claim a volume that was never attached.
+    if (effect.state.lease_epoch != LeaseEpoch{} || effect.state.is_reader)
+      records.add_logged_volume(effect.state);
   }
   return result;
 }
