@@ -4,10 +4,10 @@
 #include <optional>
 #include <thread>
 
+#include "common/base/wake_signal.h"
 #include "control_plane/controller/database/database.h"
 #include "control_plane/controller/logic/repair/repair_planner.h"
 #include "control_plane/controller/logic/state/election.h"
-#include "control_plane/controller/wake_signal.h"
 
 namespace keel::controller {
 

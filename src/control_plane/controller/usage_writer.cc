@@ -1,7 +1,7 @@
 #include "control_plane/controller/usage_writer.h"
 
+#include "common/base/wake_signal.h"
 #include "common/logging/log.h"
-#include "control_plane/controller/wake_signal.h"
 
 namespace keel::controller {
 namespace {

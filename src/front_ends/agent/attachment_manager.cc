@@ -674,7 +674,7 @@ void AttachmentManager::save_records(const std::stop_token& stop_token) {
       if (lock.is_locked() && find_attachment(attachment->get_volume_id()) == attachment)
         try_save_record(*attachment);
     }
-    export_environment_.save_signal.wait_for_notification(stop_token, kRecordCheckInterval);
+    export_environment_.save_signal.wait_for(stop_token, kRecordCheckInterval);
   }
 }
 

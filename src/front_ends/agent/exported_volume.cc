@@ -153,7 +153,7 @@ bool ExportedVolume::may_report() {
     TimerQueue& timers = core_.get_engine().get_core_scheduler().get_timers();
     timers.schedule(handover_timer_, timers.get_time() + kHandoverSaveTimeout);
     status_.is_handover_waiting = true;
-    save_signal_.notify_thread();
+    save_signal_.notify();
   }
   return !handover_timer_.is_linked();
 }

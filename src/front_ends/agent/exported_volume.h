@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "common/base/wake_signal.h"
 #include "control_plane/leases/lease_manager.h"
 #include "front_ends/agent/agent_client.h"
 #include "front_ends/agent/core.h"
@@ -12,7 +13,6 @@
 #include "front_ends/agent/descriptor_store.h"
 #include "front_ends/agent/event_log.h"
 #include "front_ends/agent/recording_listener.h"
-#include "front_ends/agent/save_signal.h"
 #include "front_ends/agent/state_store.h"
 #include "front_ends/agent/volume_sample.h"
 #include "front_ends/nbd/volume.h"
@@ -26,7 +26,7 @@ struct ExportEnvironment {
   ClientRecorder client_recorder;
   vhost::Unmapper unmapper{};
   EventLog event_log{};
-  SaveSignal save_signal{};
+  WakeSignal save_signal{};  // Wakes the thread that saves the attachments' records.
 };
 
 // What an export tells the control threads without a call to its core.
@@ -94,7 +94,7 @@ class ExportedVolume final : private nbd::Volume {
   Core& core_;
   CoreBooking booking_;
   EventLog& event_log_;
-  SaveSignal& save_signal_;
+  WakeSignal& save_signal_;
   SharedStatus& status_;
   std::uint64_t recorded_size_bytes_;
   bool is_size_current_ = false;

@@ -5,9 +5,9 @@
 #include <optional>
 #include <thread>
 
+#include "common/base/wake_signal.h"
 #include "common/reactor/file_descriptor.h"
 #include "control_plane/controller/backup/backup_file.h"
-#include "control_plane/controller/wake_signal.h"
 
 namespace keel::controller {
 

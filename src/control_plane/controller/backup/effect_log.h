@@ -5,8 +5,8 @@
 #include <mutex>
 #include <thread>
 
+#include "common/base/wake_signal.h"
 #include "control_plane/controller/logic/restore/effects.h"
-#include "control_plane/controller/wake_signal.h"
 
 namespace keel::controller {
 

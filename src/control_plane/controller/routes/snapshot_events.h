@@ -7,8 +7,8 @@
 #include <variant>
 
 #include "common/base/time.h"
+#include "common/base/wake_signal.h"
 #include "control_plane/controller/logic/state/records.h"
-#include "control_plane/controller/wake_signal.h"
 
 namespace keel::controller {
 

@@ -7,7 +7,7 @@
 
 #include "common/base/time.h"
 
-namespace keel::controller {
+namespace keel {
 
 // Ends one thread's current or next wait. Thread-safe.
 class WakeSignal {
@@ -29,4 +29,4 @@ class WakeSignal {
   bool is_notified_ = false;
 };
 
-}  // namespace keel::controller
+}  // namespace keel
