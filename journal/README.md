@@ -302,6 +302,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A restore did not notice that its logs ended early](bug-restore-misses-end-of-logs.md)
 - [A restore replayed the log of an earlier cluster](bug-restore-replays-log-of-previous-cluster.md)
 - [A claim reverted rates that the backup had](bug-restore-reverts-rates-in-backup.md)
+- [A restore gave a deleted predecessor to a fenced holder](bug-restore-revives-holder-of-deleted-predecessor.md)
 - [A deleted volume counted as attached after a restore](bug-restore-revives-holder-of-deleted-volume.md)
 - [A restore without logs made orphans of attached snapshots](bug-restore-without-logs-orphans-readers.md)
 - [A restored cluster accepted another cluster's store](bug-restored-cluster-accepts-foreign-store.md)
@@ -344,6 +345,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A read error was taken for the loss of blocks](bug-transient-read-error-discards-map.md)
 - [Background work that no volume is charged for](bug-uncharged-background-work.md)
 - [An upgraded cluster kept host tokens that attached every volume](bug-unlimited-host-tokens-after-upgrade.md)
+- [Two unreadable superblocks stalled a checkpoint for ever](bug-unreadable-superblocks-stall-checkpoint.md)
 - [An agent that served nothing counted as healthy](bug-unresumed-export-counts-as-healthy.md)
 - [A disk that could be read but not written blocked a takeover for ever](bug-unwritable-disk-blocks-takeover.md)
 - [An agent dropped each lease that it could not record](bug-unwritable-state-directory.md)
