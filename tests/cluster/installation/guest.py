@@ -24,8 +24,10 @@ TOOL_PACKAGES = ("dbus, e2fsprogs, etcd-server, linux-image-cloud-amd64, man-db,
                  "qemu-guest-agent, qemu-utils, systemd-sysv, udev, zstd")
 # These shorten an emulated run: see journal/installation.md. With random addresses, QEMU translates
 # the libraries again for each process. Any other clock than the TSC is an emulated device.
+# The kernel's check of its timer panics if the host withholds the CPU at that moment.
 KERNEL_ARGUMENTS = ("root=/dev/vda rw console=ttyS0 quiet panic=-1 mitigations=off norandmaps "
-                    "tsc=reliable clocksource=tsc cryptomgr.notests init_on_alloc=0")
+                    "tsc=reliable clocksource=tsc cryptomgr.notests init_on_alloc=0 "
+                    "no_timer_check")
 
 
 def get_package_path(name):

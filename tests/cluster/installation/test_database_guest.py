@@ -244,8 +244,10 @@ def test_qemu_boots_with_the_documented_commands(cluster, tmp_path):
         options = shlex.join([
             "-accel", ACCELERATOR, "-nodefaults", "-display", "none", "-no-reboot",
             "-kernel", f"{IMAGE_DIRECTORY}/vmlinuz", "-initrd", f"{IMAGE_DIRECTORY}/initrd.img",
-            "-append", format_marking_kernel_arguments(protocol)])
+            "-append", format_marking_kernel_arguments(protocol),
+            "-serial", f"file:{tmp_path}/console"])
         run_command("bash", "-euc", script.replace("-accel kvm", options), cwd=tmp_path,
                     env=os.environ | {"KEEL_CONFIG": str(cluster.config_path),
                                       "PATH": f"{KEEL_BINARY.parent}:{os.environ['PATH']}"})
+        print((tmp_path / "console").read_text(errors="replace")[-3000:])
         check_boot_sector(cluster, "orders", protocol)
