@@ -29,6 +29,10 @@ of three runs on steady CPUs. With all nodes up the p99 stayed below half of the
 3.2 budgets. At 30% reads, a request now reaches 2 shards instead of 1.7, so each of the three cores got 56,000 a second
 instead of 47,600. The bound is now 60,000, which sells 74,700 IOPS and restores that rate.
 
+With it, the script's worst phase with a node down had 0.17 to 0.68 budgets in three runs, and every reservation held. One of
+them failed all the same, with 1.8 and 3.9 budgets while all nodes were up. The host withheld 9 s of CPU time in that run, but
+also 11 s in one that passed.
+
 A bound that follows the number of connections was considered. Admission precedes the attach, so it cannot know them.
 
 Stores that are booked above the new bound keep their members. The rebalancer moves a member only to a store with room,

@@ -16,7 +16,8 @@ of a piece is charged to the volume's next slice.
 **The script's neighbor still has a p99 of 1.4 ms** on a quiet machine, against a budget of 1 ms. The engine's steps are not the cause. In a
 simulated copy of the load, 99.9% of its polls took at most 71 µs of real CPU time, against 84 µs with the requests spread over the volume, and the
 neighbor's p99 was 275 µs, against 298. The script's threads sleep between requests, and its client is in Python. On a loaded machine, that
-alone gave 1.5 to 1.9 ms without any aggressor. It was not measured alone on a quiet one.
+alone gave 1.5 to 1.9 ms without any aggressor. On a quiet one it gave 0.52 to 0.58 ms alone, and 1.35 to 1.67 ms beside the
+aggressor, in three runs. So the aggressor does break the budget there. The cause is unknown; the NBD front end's steps were not measured.
 
 **Tests.** `ClientCoreTest.RequestsForOneBlockAreComparedAFewTimesWithEachOther` and `SpanningRequestsAreComparedAFewTimesWithEachWrite` allow 40,000 comparisons.
 The former algorithm needed 530,151 and 1,004,950.
