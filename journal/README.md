@@ -338,6 +338,7 @@ Each entry is named after the first script or test that showed its bug.
 - [Repairs that could not progress blocked the others](bug-stuck-repairs-hold-all-leases.md)
 - [One waiting read made the library refuse all other requests](bug-stuck-request-refuses-all.md)
 - [The holder guessed when a member was gone for good](bug-swapped-disks-count-as-lost.md)
+- [A takeover reports an intact member as lost (open)](bug-takeover-reports-intact-member-lost.md)
 - [A takeover waits for one absent node although nothing has restarted](bug-takeover-waits-for-new-member.md)
 - [A lost TCP packet delays a failover to 0.85 s](bug-tcp-stall-delays-failover.md)
 - [One tenant's updates starved the rebuilds](bug-tenant-updates-starve-rebuild.md)
