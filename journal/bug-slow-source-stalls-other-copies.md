@@ -16,6 +16,6 @@ The healthy source gave 17 to 22 MiB/s in six runs.
 **Rejected.** With a window for each source, each would take the others' pulls for a foreign queue, and raise its floor.
 
 **Cost.** Beside a healthy source, a slow one's link carries up to eight pulls of each sync, as in the releases. The trust lasts 2 s, so a queue
-at this shard's link that starts just after the healthy copy has ended is noticed that much later. Slow pulls that take longer together can still hold it back.
+at this shard's link that starts just after the healthy copy has ended is noticed that much later. Slow pulls that take longer together [needed another fix](bug-very-slow-source-stalls-other-copies.md).
 
 **Test.** `PullPacerTest.SlowSourceLeavesTheReservationToAnother`.

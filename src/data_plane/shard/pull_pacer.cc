@@ -1,6 +1,7 @@
 #include "data_plane/shard/pull_pacer.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "common/base/geometry.h"
@@ -22,6 +23,10 @@ constexpr Duration kPromptTimeMin = 20ms;
 constexpr Duration kPromptSourceLifetime = 2s;
 // Whole pulls may fill only two thirds of the window.
 constexpr double kReservedWindowFactor = 1.5;
+// A reply is overdue after this time, which exceeds the queue that recovery causes on its own link.
+constexpr Duration kOverdueTime = 50ms;
+// Bounds the CPU time of the searches that find no extra pull.
+constexpr Duration kExtraSearchInterval = 5ms;
 
 }  // namespace
 
@@ -87,10 +92,10 @@ bool PullPacer::compare_sources(const Endpoint& source, transport::QueueState st
   return false;
 }
 
-void PullPacer::record_reply(Pull& pull, const Endpoint& source, transport::QueueState state) {
+void PullPacer::record_reply(Pull& pull, transport::QueueState state) {
   if (pull.awaited_block_count_ == 0) return;
   // All sources share the window, so a slow one must neither shrink nor drain it.
-  if (!compare_sources(source, state)) {
+  if (!compare_sources(pull.get_source(), state)) {
     record_latency(pull);
   } else if (state != transport::QueueState::kEmpty) {
     state = transport::QueueState::kSuspected;
@@ -99,42 +104,78 @@ void PullPacer::record_reply(Pull& pull, const Endpoint& source, transport::Queu
   if (state == transport::QueueState::kMeasured) state = transport::QueueState::kConfirmed;
   network_window_.record_reply(pull.awaited_block_count_, /*shard_time=*/{}, state);
   network_window_.record_use(awaited_block_count_, timers_.get_time());
-  awaited_block_count_ -= std::exchange(pull.awaited_block_count_, 0);
+  stop_awaiting(pull);
   schedule_next_pull();
 }
 
 void PullPacer::release(Pull& pull) {
-  awaited_block_count_ -= std::exchange(pull.awaited_block_count_, 0);
+  stop_awaiting(pull);
   const std::uint32_t block_count = std::exchange(pull.paced_block_count_, 0);
-  if (!pull.is_linked()) outstanding_block_count_ -= block_count;
-  pull.unlink();
+  if (!pull.ListNode<Pull>::is_linked()) outstanding_block_count_ -= block_count;
+  pull.ListNode<Pull>::unlink();
   schedule_next_pull();
 }
 
+void PullPacer::stop_awaiting(Pull& pull) {
+  awaited_block_count_ -= std::exchange(pull.awaited_block_count_, 0);
+  pull.ListNode<AwaitedTag>::unlink();
+  if (&pull == extra_pull_) extra_pull_ = nullptr;
+}
+
+// The extra pull does not count, so that it does not prolong a drain.
+bool PullPacer::has_awaited_regular_pull() const {
+  return awaited_block_count_ > (extra_pull_ == nullptr ? 0 : extra_pull_->awaited_block_count_);
+}
+
+PullPacer::Pull* PullPacer::find_extra_pull() {
+  std::set<Endpoint> awaited_sources;
+  for (const Pull& pull : awaited_) awaited_sources.insert(pull.get_source());
+  const auto found = std::ranges::find_if(
+      waiting_, [&](const Pull& pull) { return !awaited_sources.contains(pull.get_source()); });
+  return found == waiting_.end() ? nullptr : &*found;
+}
+
 void PullPacer::schedule_next_pull() {
-  if (awaited_block_count_ == 0) is_draining_ = false;
-  if (waiting_.empty() || is_draining_ || outstanding_block_count_ >= kOutstandingBlockCountMax ||
-      is_network_window_full())
+  if (!has_awaited_regular_pull()) is_draining_ = false;
+  if (waiting_.empty() || outstanding_block_count_ >= kOutstandingBlockCountMax)
     return timer_.cancel();
-  timers_.schedule(timer_, std::max({tag_.get_time(), pause_end_, timers_.get_time()}));
+  TimePoint send_time = std::max({tag_.get_time(), pause_end_, timers_.get_time()});
+  if (must_wait_for_replies()) {
+    if (extra_pull_ != nullptr) return timer_.cancel();
+    send_time =
+        std::max({send_time, awaited_.front().send_time_ + kOverdueTime, extra_search_time_});
+  }
+  timers_.schedule(timer_, send_time);
 }
 
 void PullPacer::send_next_pull() {
-  Pull& pull = take_front(waiting_);
+  if (!must_wait_for_replies()) {
+    send_pull(waiting_.front());
+  } else if (Pull* const pull = find_extra_pull()) {
+    if (pull->needs_source()) extra_pull_ = pull;
+    send_pull(*pull);
+  } else {
+    extra_search_time_ = timers_.get_time() + kExtraSearchInterval;
+  }
+  schedule_next_pull();
+}
+
+void PullPacer::send_pull(Pull& pull) {
+  pull.ListNode<Pull>::unlink();
   if (pull.needs_source()) {
     network_window_.check_expiry(timers_.get_time());
     pull.paced_block_count_ = std::min(pull.paced_block_count_, get_pull_block_count_max());
-    pull.awaited_block_count_ = pull.paced_block_count_;
     pull.send_time_ = timers_.get_time();
-    pull.measures_base_latency_ = awaited_block_count_ == 0;
+    pull.measures_base_latency_ = !has_awaited_regular_pull();
+    pull.awaited_block_count_ = pull.paced_block_count_;
     awaited_block_count_ += pull.awaited_block_count_;
+    awaited_.push_back(pull);
     network_window_.record_use(awaited_block_count_, timers_.get_time());
     if (is_limited_by_network()) network_window_.record_limit(awaited_block_count_);
   }
   outstanding_block_count_ += pull.paced_block_count_;
   tag_.charge(pull.paced_block_count_, timers_.get_time() - kCredit);
   pull.send_request(pull.paced_block_count_);
-  schedule_next_pull();
 }
 
 }  // namespace keel::shard

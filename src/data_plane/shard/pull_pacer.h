@@ -16,17 +16,23 @@ namespace keel::shard {
 //
 // The budget knows nothing of the link, so a StartupWindow also bounds the blocks in the network.
 // Volumes can keep a queue there for ever, so the window always carries the budget's reservation.
+//
+// A slow source can occupy that window for seconds. So while a reply is overdue, the sources
+// without a pull in the network share one extra pull.
 class PullPacer {
  public:
   // 8 MiB, which are requested and not yet durable.
   static constexpr std::uint32_t kOutstandingBlockCountMax = 2048;
 
-  class Pull : public ListNode<Pull> {
+  struct AwaitedTag;
+
+  class Pull : public ListNode<Pull>, public ListNode<AwaitedTag> {
    public:
     virtual ~Pull() = default;
     // The pull must be cut to `block_count`, since a chunk can occupy a slow link for too long.
     virtual void send_request(std::uint32_t block_count) = 0;
     virtual bool needs_source() const = 0;
+    virtual const Endpoint& get_source() const = 0;
 
    private:
     friend class PullPacer;
@@ -49,8 +55,8 @@ class PullPacer {
   // Whether the network's window delays or cuts pulls. It grows only then, so a pull must then also
   // measure the queue.
   bool is_limited_by_network() const;
-  // `source` has answered `pull`.
-  void record_reply(Pull& pull, const Endpoint& source, transport::QueueState state);
+  // The source has answered `pull`.
+  void record_reply(Pull& pull, transport::QueueState state);
   // Withdraws a waiting pull, or ends one that was sent. Otherwise does nothing.
   void release(Pull& pull);
 
@@ -62,8 +68,14 @@ class PullPacer {
   std::uint32_t get_window_block_count() const;
   std::uint32_t get_pull_block_count_max() const;
   bool is_network_window_full() const;
+  bool has_awaited_regular_pull() const;
+  bool must_wait_for_replies() const { return is_draining_ || is_network_window_full(); }
+  // Returns the first waiting pull whose source has none in the network, or null.
+  Pull* find_extra_pull();
+  void stop_awaiting(Pull& pull);
   void schedule_next_pull();
   void send_next_pull();
+  void send_pull(Pull& pull);
 
   TimerQueue& timers_;
   Timer timer_{[this] { send_next_pull(); }};
@@ -78,9 +90,12 @@ class PullPacer {
   Endpoint prompt_source_;
   TimePoint prompt_start_;
   TimePoint prompt_reply_time_ = kImmediately;
-  bool is_draining_ = false;  // No pull is sent until all are answered.
+  bool is_draining_ = false;  // No regular pull is sent until all of them are answered.
   TimePoint pause_end_;
   IntrusiveList<Pull, Pull> waiting_;
+  IntrusiveList<Pull, AwaitedTag> awaited_;  // In the order of sending.
+  const Pull* extra_pull_ = nullptr;         // One of awaited_.
+  TimePoint extra_search_time_;              // The earliest time of the next find_extra_pull.
   std::uint32_t outstanding_block_count_ = 0;
   std::uint32_t awaited_block_count_ = 0;
   transport::StartupWindow network_window_{2, kOutstandingBlockCountMax};

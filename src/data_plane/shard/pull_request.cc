@@ -187,7 +187,7 @@ void PullRequest::on_reply(const wire::Frame& frame) {
 }
 
 void PullRequest::handle_blocks(Transfer& transfer, const wire::Frame& frame) {
-  get_context().pull_pacer.record_reply(transfer, source_.endpoint, channel_.get_queue_state());
+  get_context().pull_pacer.record_reply(transfer, channel_.get_queue_state());
   wire::ReceivedBlocks blocks;
   const std::size_t count = transfer.blocks.size();
   if (!wire::parse_blocks(frame, count, blocks)) return set_result(Result::kSourceFailed);

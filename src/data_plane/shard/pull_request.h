@@ -57,6 +57,7 @@ class PullRequest : public Request,
 
     void send_request(std::uint32_t paced_block_count) override;
     bool needs_source() const override { return !blocks.empty(); }
+    const Endpoint& get_source() const override { return request->source_.endpoint; }
     void start_work() override;
     bool is_write() const override { return true; }
     void on_commit() override;

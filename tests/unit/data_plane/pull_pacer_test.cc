@@ -6,8 +6,6 @@
 #include <deque>
 #include <vector>
 
-#include "support/known_issue.h"
-
 namespace keel::shard {
 namespace {
 
@@ -19,6 +17,7 @@ class PullPacerTest : public testing::Test {
   struct TestPull final : PullPacer::Pull {
     void send_request(std::uint32_t /*block_count*/) override { is_sent = true; }
     bool needs_source() const override { return false; }
+    const Endpoint& get_source() const override { return kAnyIpv4Endpoint; }
     bool is_sent = false;
   };
 
@@ -82,9 +81,10 @@ class LinkSource {
       source.timers_.schedule(reply_timer, source.link_free_time_ + 200us);
     }
     bool needs_source() const override { return true; }
+    const Endpoint& get_source() const override { return source.endpoint_; }
     void handle_reply() {
       using enum transport::QueueState;
-      source.pacer_.record_reply(*this, source.endpoint_, has_queued ? kMeasured : kEmpty);
+      source.pacer_.record_reply(*this, has_queued ? kMeasured : kEmpty);
       source.pacer_.release(*this);
       source.pacer_.enqueue(*this, kPullBlockCount);
     }
@@ -103,6 +103,13 @@ class LinkSource {
   std::deque<LinkPull> pulls_;
 };
 
+void run_timers_until(TimerQueue& timers, TimePoint end_time) {
+  while (timers.get_time() < end_time) {
+    timers.set_time(timers.get_time() + 100us);
+    timers.run_due_timers(100);
+  }
+}
+
 TEST_F(PullPacerTest, SlowSourceLeavesTheReservationToAnother) {
   constexpr std::uint64_t kReservationIops = 3000;
   timers.set_time(TimePoint{1s});
@@ -110,30 +117,33 @@ TEST_F(PullPacerTest, SlowSourceLeavesTheReservationToAnother) {
   pacer.set_reservation(kReservationIops);
   const LinkSource slow_source{timers, pacer, 1, /*block_time=*/2ms, /*pull_count=*/24};
   const LinkSource healthy_source{timers, pacer, 2, /*block_time=*/4us, /*pull_count=*/8};
-  for (Duration time = 1s; time < 11s; time += 100us) {
-    timers.set_time(TimePoint{time});
-    timers.run_due_timers(100);
-  }
+  run_timers_until(timers, TimePoint{11s});
   EXPECT_GE(slow_source.get_block_count() + healthy_source.get_block_count(),
             10 * kReservationIops);
 }
 
-// The slow link passes 1 Mbit/s, so its pulls occupy the shared window for seconds.
-TEST_F(PullPacerTest, VerySlowSourceLeavesTheReservationToAnother) {
+// The slow link passes 1 to 8 Mbit/s, so its pulls occupy the shared window for seconds.
+TEST(PullPacerSourcesTest, VerySlowSourceLeavesTheReservationToAnother) {
   constexpr std::uint64_t kReservationIops = 3000;
-  timers.set_time(TimePoint{1s});
-  pacer.set_rate(2 * kReservationIops);
-  pacer.set_reservation(kReservationIops);
-  const LinkSource slow_source{timers, pacer, 1, /*block_time=*/33ms, /*pull_count=*/24};
-  const LinkSource healthy_source{timers, pacer, 2, /*block_time=*/4us, /*pull_count=*/8};
-  for (Duration time = 1s; time < 11s; time += 100us) {
-    timers.set_time(TimePoint{time});
-    timers.run_due_timers(100);
+  for (const Duration block_time : {33ms, 11ms, 4ms}) {
+    for (const Duration healthy_start_time : {1000ms, 1500ms, 4000ms, 20'000ms}) {
+      SCOPED_TRACE(testing::Message() << "block_time " << block_time / 1ms << " ms, start at "
+                                      << healthy_start_time / 1ms << " ms");
+      TimerQueue timers;
+      PullPacer pacer{timers};
+      timers.set_time(TimePoint{1s});
+      pacer.set_rate(2 * kReservationIops);
+      pacer.set_reservation(kReservationIops);
+      const LinkSource slow_source{timers, pacer, 1, block_time, /*pull_count=*/24};
+      run_timers_until(timers, TimePoint{healthy_start_time});
+      const LinkSource healthy_source{timers, pacer, 2, /*block_time=*/4us, /*pull_count=*/8};
+      for (int second = 0; second < 15; ++second) {
+        const std::uint64_t previous_count = healthy_source.get_block_count();
+        run_timers_until(timers, timers.get_time() + 1s);
+        EXPECT_GE(healthy_source.get_block_count() - previous_count, kReservationIops) << second;
+      }
+    }
   }
-  test::expect_known_issue([&] {
-    EXPECT_GE(slow_source.get_block_count() + healthy_source.get_block_count(),
-              10 * kReservationIops);
-  });
 }
 
 }  // namespace
