@@ -39,6 +39,11 @@ bool MemberLink::has_space_for(const Extent& extent) const {
          (reply_flags & (is_large ? wire::kFlagNoTrims : wire::kFlagNoSmallTrims)) == 0;
 }
 
+void MemberLink::check_absences() {
+  for (const wire::AbsentMember& absence : absences)
+    is_lost |= absence.has_diverged(opened_settled_through_, opened_view_id_);
+}
+
 void MemberLink::on_reply(const wire::Frame& frame) {
   const wire::FrameHeader& header = frame.header;
   record_flags(header.flags);
@@ -48,8 +53,9 @@ void MemberLink::on_reply(const wire::Frame& frame) {
       return observer_.on_fenced(status.promised_view_id);
     if (header.type == MessageType::kOpen) {
       is_lost |= has_rolled_back(header, status);
-      for (const wire::AbsentMember& absence : absences)
-        is_lost |= absence.has_diverged(header.settled_through);
+      opened_settled_through_ = header.settled_through;
+      opened_view_id_ = status.accepted_view_id;
+      check_absences();
       is_confirmed = status.is_confirmed != 0;
       return observer_.on_link_change();
     }

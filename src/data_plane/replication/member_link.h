@@ -54,6 +54,8 @@ class MemberLink final : private transport::ChannelObserver {
   bool has_promised() const { return confirmed_.promised_view_id != ViewId{}; }
   bool is_reclaiming() const { return (reply_flags & wire::kFlagReclaiming) != 0; }
   bool has_space_for(const Extent& extent) const;
+  // Sets is_lost if the member had writes at its last open that one of `absences` has left out.
+  void check_absences();
 
   const MemberId member_id;
   std::uint32_t slot = 0;
@@ -107,6 +109,9 @@ class MemberLink final : private transport::ChannelObserver {
   LinkObserver& observer_;
   const LeaseEpoch lease_epoch_;
   TimePoint last_slow_reply_time_ = kImmediately;
+  // The member's settled_through and accepted view at its last open.
+  Sequence opened_settled_through_{};
+  ViewId opened_view_id_{};
   // The member has reported this state as durable.
   wire::MemberStatus confirmed_;
   Sequence confirmed_settled_through_{};

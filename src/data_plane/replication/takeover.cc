@@ -37,6 +37,8 @@ std::optional<std::vector<Write>> Takeover::recover_history() {
   group_.adopt_history(history.settled_through, history.delta_base);
   for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
     const auto& promise = members_[slot].promise;
+    // A member whose disk hangs has answered the open before it was abandoned.
+    if (!promise) group_.get_link(slot).check_absences();
     group_.get_link(slot).is_current =
         promise && (promise->settled_through == history.settled_through ||
                     promise->has_in_tail(history.settled_through));

@@ -31,9 +31,11 @@ struct AbsentMember {
   LeaseEpoch lease_epoch{};  // Of the takeover.
   Sequence last_sequence{};  // The end of the history in the two promises.
 
-  // Returns whether a member with `settled_through` has writes that the takeover has left out.
-  bool has_diverged(Sequence settled_through) const {
-    return settled_through > last_sequence && get_epoch(settled_through) < lease_epoch;
+  // Returns whether a member with this state has writes that the takeover has left out. One that
+  // has accepted a view since then has returned in time, or has been checked by that view's holder.
+  bool has_diverged(Sequence settled_through, ViewId accepted_view_id) const {
+    return settled_through > last_sequence && get_epoch(settled_through) < lease_epoch &&
+           get_epoch(accepted_view_id) < lease_epoch;
   }
   bool operator==(const AbsentMember&) const = default;
 };

@@ -36,6 +36,11 @@ class RestartedMemberTest : public ScriptFixture {
     return x2;
   }
 
+  void wait_for_abandonment() {
+    ASSERT_TRUE(cluster_.run_until([&] { return !get_stripe().abandoned_members.empty(); },
+                                   2 * cluster_.get_options().policy.replacement_timeout));
+  }
+
   std::string get_last_problem() {
     return get_cluster_status(cluster_.get_control_plane().get_logic_context()).problems.back();
   }
@@ -101,6 +106,40 @@ TEST_F(RestartedMemberTest, AbandonedReplicaWithOmittedWritesDoesNotRejoin) {
   b_.start();
   wait_until_clean(third);
   EXPECT_NE(get_stripe().members[1].member_id, member_id);
+}
+
+TEST_F(RestartedMemberTest, AbandonedReplicaWithAHungDiskAndOmittedWritesDoesNotRejoin) {
+  const MemberId member_id = get_stripe().members[1].member_id;
+  c_.crash(CrashKind::kPowerLoss);
+  lose_power_and_last_writes();
+  b_.start();
+  cluster_.run_for(1s);
+  b_.set_device_hung(true);
+  LeaseSession& second = start_attach(h2_);
+  wait_for_abandonment();
+  write(second, kY);
+
+  b_.set_device_hung(false);
+  wait_until_clean(second);
+  EXPECT_NE(get_stripe().members[1].member_id, member_id);
+}
+
+// The holder never learns that it may continue without B, and ends before it reports B's return.
+TEST_F(RestartedMemberTest, AbandonedReplicaThatTheTakeoverHasUsedStaysAMember) {
+  const MemberId member_id = get_stripe().members[1].member_id;
+  c_.crash(CrashKind::kPowerLoss);
+  const ContentId x2 = lose_power_and_last_writes();
+  LeaseSession& second = start_attach(h2_);
+  wait_for_abandonment();
+  partition(h2_.get_host(), kControllerHost);
+  b_.start();
+  write(second, kY);
+  h2_.crash(CrashKind::kPowerLoss);
+
+  LeaseSession& third = attach(h3_);
+  EXPECT_EQ(read(third, kX), x2);
+  wait_until_clean(third);
+  EXPECT_EQ(get_stripe().members[1].member_id, member_id);
 }
 
 // The backup precedes the takeover that has left out B's last writes.
