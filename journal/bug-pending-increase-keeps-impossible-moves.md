@@ -35,4 +35,8 @@ Six failed because the simulator expected too much.
 In a later run, seed 6101893 lost its destination to the replacement of a lost witness. That is the same shortage, since
 a witness is booked for a whole replica's load.
 
+A model that reviewed these changes found that the checker also took a store that is only busy with other copies for a shortage.
+It now requires that the placement names missing capacity. Without the rule for paused machines, 70,000 further seeds passed, so
+that rule hides no frequent failure.
+
 Seed 5060614 is the standby that a restore without logs fences.

@@ -32,9 +32,14 @@ bool lacks_destination(const controller::Context& logic, const controller::Volum
     for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
       const controller::Member& member = record.stripes[index].members[slot];
       const controller::StoreEntry& store = logic.state.get_store(member.store_id);
-      if (has_lost_destination(logic, record.stripes[index], member) &&
-          is_overbooked(logic, store, store.booking) &&
-          !controller::Placer(logic).place_replacement(record, index, slot, /*is_urgent=*/false)) {
+      if (!has_lost_destination(logic, record.stripes[index], member) ||
+          !is_overbooked(logic, store, store.booking)) {
+        continue;
+      }
+      // A placement also fails while a store is only busy with other copies.
+      controller::Placer placer(logic);
+      if (!placer.place_replacement(record, index, slot, /*is_urgent=*/false) &&
+          !placer.get_missing_capacity().empty()) {
         return true;
       }
     }
