@@ -27,7 +27,7 @@ that it is new, so it says `has_had_store` and logs why. Its first start then ne
 because existing nodes would no longer start.
 
 **What remains.** A node has no marker until it has served once with this release, or if its directory does not survive a restart. It then equals a
-new node bit for bit.
+new node bit for bit. `test_emptied_database_formats_no_store_of_a_node_without_a_marker` is the expected failure.
 
 **Tests.** `RestoreTest.BlankShardThatTheBackupLacksIsNotFormatted` and `EmptyDatabasePermitsNoFormatOfAMissingStore`,
 `NodeDaemonTest.NodeReportsAfterARestartThatItHasHadAStore`, and `test_store_marker.py`.

@@ -14,4 +14,6 @@ clones and rollbacks, the space that a store is still freeing, and the IOPS of t
 **Cost.** The limits of a disk that never returns apply until its members are replaced, as those of a dead node always did.
 
 **Tests.** `RebuildSpaceTest.SnapshotAndCloneRespectTheLimitOfAnOfflineStore` and `ResizeWaitsForTheSpaceThatAnOfflineStoreHasToFree`,
-and `RecoverySettingsTest.AReservationMustAlsoFitOfflineStores`.
+and `RecoverySettingsTest.AReservationMustAlsoFitOfflineStores`. An offline replica prevents any rollback, so
+`RebuildSpaceTest.RollbackRespectsTheLimitOfAnOfflineStore` has an offline witness. The resize's check refuses that rollback too,
+so the test fails only with both fixes reverted.

@@ -1,6 +1,8 @@
 // A node fails in a cluster whose space is fully booked.
 
 #include "control_plane/controller/logic/restore/volume_verification.h"
+#include "control_plane/controller/logic/volumes/rollback.h"
+#include "control_plane/controller/logic/volumes/snapshots.h"
 #include "support/known_issue.h"
 #include "unit/controller_logic/planner_fixture.h"
 
@@ -154,6 +156,30 @@ TEST_F(RebuildSpaceTest, SnapshotAndCloneRespectTheLimitOfAnOfflineStore) {
   volume.stripes[0].snapshot_block_count = kGiB / kBlockBytes;
   EXPECT_ERROR(Placer{context}.admit_snapshot(state.get_volume("a"), volume), kInsufficientCapacity,
                "node-0");
+}
+
+// An offline replica prevents any rollback, so the offline store is that of the witness.
+TEST_F(RebuildSpaceTest, RollbackRespectsTheLimitOfAnOfflineStore) {
+  add_nodes(3);
+  create_placed_volume("a", kGiB, {1, 2, 0});
+  const wire::Lease lease = attach_volume();
+  execute_plan([](const Context& context) {
+    return plan_snapshot_creation(context, {"a", "first", "snapshot"}, 0);
+  });
+  const SnapshotId snapshot_id = state.get_volume("a").last_snapshot_id;
+  wire::LeaseReport report = make_clean_report(lease, ++report_number);
+  constexpr std::uint64_t kBlockCount = kGiB / kBlockBytes;
+  report.stripes[0].snapshot = {snapshot_id, {}, Sequence{1}, kBlockCount, kBlockCount};
+  send_report(report);
+  report = make_clean_report(lease, ++report_number);
+  report.is_releasable = true;
+  detach_volume(report);
+  set_capacity(0, get_store(0).booking.get_bytes() * 5 / 4);
+  expect_bookings_within_capacity();
+  const api::RollbackRequest request{lease.volume_id, lease.volume_id, snapshot_id, "rollback"};
+  take_first_store_offline();
+  EXPECT_ERROR(plan_rollback(get_context(), request), kInsufficientCapacity,
+               "booked space of shard 0 of node \"node-0\"");
 }
 
 TEST_F(RebuildSpaceTest, ResizeWaitsForTheSpaceThatAnOfflineStoreHasToFree) {
