@@ -61,7 +61,7 @@ figure probably came from the host: its generator was 204 µs late at the p99, a
 change, and its phase of 30% reads was not repeated. With `--default-capacity`, which admits no aggressor, the last variant had 709, 1,335
 and 635 µs; the second run had a stall of 5.9 ms.
 
-`SlowShardWaitTest.VolumeWithinItsReservationWaitsBriefly` now waits 58 ms against its limit of 50, and is an expected failure. It had passed by
+`SlowShardWaitTest.VolumeWithinItsReservationWaitsBriefly` then waited 58 ms against its limit of 50, and was an expected failure until [a later fix](bug-busy-within-reservation.md). It had passed by
 chance: at nine rates within 2.5% of its own, the longest wait was 42 to 94 ms with the checks turned off, and 36 to 64 ms with them.
 
 A takeover's first write is 2 s sooner. That restores the 8 s in which a migration's source continues after the destination's failure.

@@ -24,6 +24,7 @@ vhost-user-blk cannot split, so it has a budget of its own.
 If a later piece of a read fails, only structured replies without `DF` can report it; otherwise the connection ends, as the NBD specification
 demands. A core that serves both protocols can hold 256 MiB more.
 
-**What remains.** A vhost-user-blk write above 1 MiB waits while other such volumes hold 256 MiB of writes to unavailable stripes.
+This left a vhost-user-blk write above 1 MiB waiting while other such volumes held 256 MiB of writes to unavailable stripes.
+[A later fix](bug-large-vhost-write-waits-for-stalled-volumes.md) splits it too.
 
 **Tests.** `MemoryShortageTest`, `LibnbdTest.RoundTripsWithoutSharedMemory` and `RequestTest.WritesDoNotWaitForTheMemoryOfNbdClients`.
