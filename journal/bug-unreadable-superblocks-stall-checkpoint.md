@@ -15,7 +15,18 @@ superblock, and it names the previous checkpoint, whose blocks and log are intac
 
 **Cost.** One comparison for each completed device request.
 
-**Still open.** If no other read succeeds for 5 s, the three bad sectors look like a dead device. The store fails before the rewrite, and cannot be opened again.
-`UnreadableSuperblocksTest.StoreWithoutOtherReadsRewritesThem` is an expected failure.
+**Tests.** The first two `UnreadableSuperblocksTest` cases, and the mutation `unreadable_superblocks_are_not_rewritten`.
 
-**Tests.** The other two `UnreadableSuperblocksTest` cases, and the mutation `unreadable_superblocks_are_not_rewritten`.
+## Without other reads
+
+**Symptom.** If no other read succeeded for 5 s, the three bad sectors looked like a dead device. The store failed before the rewrite, and could not be opened again.
+An idle store did so too, without a checkpoint.
+
+**Fix.** After those 5 s the store rewrites both superblocks and reads one back. Only if that fails does the store fail. The rewrite runs as the store's one background
+task, or in a checkpoint that waits for a page, so it overlaps no other write of a superblock. If it cannot run or complete, the store fails 5 s later.
+
+**Rejected without a trial.** A probe of a third block. If it succeeded while the superblocks stayed unreadable, every error would count as temporary, and the store would never fail.
+
+**Cost.** A dead device gets up to two more writes and a read. If its writes hang, the store fails after 10 s instead of 5.
+
+**Tests.** `UnreadableSuperblocksTest.StoreWithoutOtherReadsRewritesThem`, `ReadOutageTest`, and the mutation `read_outage_fails_the_store_without_a_rewrite`.

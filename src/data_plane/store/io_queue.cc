@@ -54,13 +54,13 @@ Task IoQueue::transfer_blocks(TaskRunner& runner, IoKind kind, Address address,
 }
 
 void IoQueue::complete(Request& request, bool is_success) {
-  if (is_success && !request.is_write) outage_start_ = kNever;
+  if (is_success && !request.is_write) outage_start_ = outage_deadline_ = kNever;
   if (is_success && request.offset_bytes < kSuperblockCount * kBlockBytes)
     probe_failure_start_ = kNever;
   if (is_success && request.retry_block.empty()) {
     read_errors_.record_success(request.address, request.block_count);
   } else if (request.kind != IoKind::kDataRead) {
-    report_failure(request, "");
+    report_failure(request);
   } else if (continue_retry(request, is_success)) {
     return;
   }
@@ -86,7 +86,8 @@ bool IoQueue::continue_retry(Request& request, bool is_success) {
     last_probe_failure_time_ = now_;
     outage_start_ = std::min(outage_start_, now_);
     if (now_ - outage_start_ >= kOutageTimeout)
-      report_failure(request, ", and the device has failed all reads for seconds");
+      outage_deadline_ = std::min(outage_deadline_, now_ + kOutageTimeout);
+    if (now_ >= outage_deadline_) report_failure(request);
   }
 
   const Address address = request.address + request.retry_index;
@@ -114,7 +115,9 @@ void IoQueue::submit_retry(Request& request, Address address) {
   device_.submit(request);
 }
 
-void IoQueue::report_failure(const Request& request, std::string_view detail) {
+void IoQueue::report_failure(const Request& request) {
+  const std::string_view detail =
+      has_outage_timed_out() ? ", and the device has failed all reads for seconds" : "";
   failure_latch_.report(
       {StoreStatus::kFailed,
        fmt::format("device {} failed at offset_bytes={} with block_count={}{}; check the device "

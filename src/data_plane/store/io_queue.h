@@ -39,7 +39,7 @@ enum class IoKind : std::uint8_t {
   kWrite,         // An error fails the store.
   kMetadataRead,  // An error fails the store.
   // After an error, each block is read alone. One that fails again is overwritten, and then fails
-  // its checksum. The store fails if the device has failed all reads for kOutageTimeout.
+  // its checksum. See IoQueue::has_outage_timed_out for a device that fails all reads.
   kDataRead,
 };
 
@@ -67,8 +67,11 @@ class IoQueue {
 
   const DeviceLoad& get_load() const { return load_; }
   bool has_failing_device() const { return read_errors_.has_failing_device(); }
+  // Whether all reads have failed for kOutageTimeout. The caller must then run rewrite_superblocks,
+  // which ends the outage or fails the store. Otherwise the store fails kOutageTimeout later.
+  bool has_outage_timed_out() const { return outage_deadline_ != kNever; }
   // Whether both superblocks have failed their probes for kOutageTimeout, counted from `start_time`
-  // at the earliest. If the store has not failed by then, other reads have succeeded.
+  // at the earliest.
   bool has_unreadable_superblocks(TimePoint start_time) const {
     return std::max(start_time, probe_failure_start_) <= last_probe_failure_time_ - kOutageTimeout;
   }
@@ -121,13 +124,14 @@ class IoQueue {
   // Returns false once no block of the failed request remains to be read.
   bool continue_retry(Request& request, bool is_success);
   void submit_retry(Request& request, Address address);
-  void report_failure(const Request& request, std::string_view detail);
+  void report_failure(const Request& request);
 
   io::Device& device_;
   FailureLatch& failure_latch_;
   ReadErrors read_errors_;
   TimePoint now_;
-  TimePoint outage_start_ = kNever;  // No read has succeeded since, not even of a superblock.
+  TimePoint outage_start_ = kNever;     // No read has succeeded since, not even of a superblock.
+  TimePoint outage_deadline_ = kNever;  // A failed probe from then on fails the store.
   // No probe or write of a superblock has succeeded since probe_failure_start_.
   TimePoint probe_failure_start_ = kNever;
   TimePoint last_probe_failure_time_;

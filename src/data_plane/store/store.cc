@@ -126,6 +126,7 @@ class DeviceStore final : public Store {
   TimePoint get_background_deadline() const override {
     if (store_.runner.is_runnable()) return kImmediately;
     if (!store_.runner.is_idle()) return store_.runner.get_wake_time();
+    if (store_.io_queue.has_outage_timed_out()) return kImmediately;
     if (store_.is_superblock_deferred) return store_.log_writer.has_work() ? kImmediately : kNever;
     return checkpointer_.get_deadline();
   }
@@ -189,7 +190,9 @@ class DeviceStore final : public Store {
   }
 
   bool poll_background(TimePoint now) {
-    if (is_writable()) {
+    if (store_.runner.is_idle() && store_.io_queue.has_outage_timed_out()) {
+      store_.runner.start(rewrite_superblocks(store_));
+    } else if (is_writable()) {
       checkpointer_.poll(now);
     } else if (store_.runner.is_idle() && store_.log_writer.has_work()) {
       store_.runner.start(write_deferred_superblock());

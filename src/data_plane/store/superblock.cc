@@ -80,4 +80,12 @@ Task write_superblock(Components& store) {
   co_await store.io_queue.transfer_blocks(store.runner, IoKind::kWrite, first_address ^ 1, block);
 }
 
+Task rewrite_superblocks(Components& store) {
+  if (!store.is_superblock_deferred) co_await write_superblock(store);
+  if (!store.io_queue.has_outage_timed_out()) co_return;
+  const Buffer buffer = store.buffer_pool.allocate(1);
+  co_await store.io_queue.transfer_blocks(store.runner, IoKind::kMetadataRead, Address{0},
+                                          buffer.get_bytes());
+}
+
 }  // namespace keel::store

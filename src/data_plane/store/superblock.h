@@ -13,6 +13,10 @@ Task read_superblock(Components& store, DeviceContents& contents);
 // completed update either copy alone is current.
 Task write_superblock(Components& store);
 
+// Tells bad sectors in both superblocks from a dead device: writes them, unless that is deferred,
+// and fails the store if all reads still fail. store.superblock must name the last checkpoint.
+Task rewrite_superblocks(Components& store);
+
 bool is_valid_superblock(Bytes block);
 
 }  // namespace keel::store

@@ -131,11 +131,15 @@ bool TreeMerger::can_omit_trims(const Subtree& subtree, Key first_key, Key end_k
 Task TreeMerger::wait_for_page(BlockPointer pointer, VolumeId volume_id, PageCache::Pin& page,
                                std::optional<Key> prefetch_key) {
   while (true) {
-    while (page.is_loading()) co_await store_.runner.wait();
+    // This task is the checkpoint, which has not changed store_.superblock yet.
+    if (store_.io_queue.has_outage_timed_out()) co_await rewrite_superblocks(store_);
+    if (page.is_loading()) {
+      co_await store_.runner.wait();
+      continue;
+    }
     if (!page.has_temporary_error()) break;
     store_.page_retry_start = std::min(store_.page_retry_start, store_.io_queue.get_time());
-    // Without a readable superblock, the page's error would count as temporary for ever. This task
-    // is the checkpoint, which has not changed store_.superblock yet.
+    // Without a readable superblock, the page's error would count as temporary for ever.
     if (store_.io_queue.has_unreadable_superblocks(store_.page_retry_start))
       co_await write_superblock(store_);
     const TimePoint retry_time = store_.io_queue.get_time() + kPageRetryInterval;

@@ -4,7 +4,6 @@
 
 #include "data_plane/store/format.h"
 #include "simulation/world/map_pages.h"
-#include "support/known_issue.h"
 #include "unit/store/store_driver.h"
 
 namespace keel::store {
@@ -122,7 +121,59 @@ TEST_F(UnreadableSuperblocksTest, CrashAfterTheRewriteLosesNothingIfThePageError
 
 TEST_F(UnreadableSuperblocksTest, StoreWithoutOtherReadsRewritesThem) {
   driver_.run_until_idle();
-  test::expect_known_issue([&] { EXPECT_EQ(driver_.reopen(), StoreStatus::kReady); });
+  ASSERT_EQ(driver_.get_store().get_status(), StoreStatus::kReady);
+  ASSERT_EQ(driver_.reopen(), StoreStatus::kReady);
+  EXPECT_EQ(count_lost_blocks(), 1);
+}
+
+// No checkpoint is due, and the only reads are probes of a superblock.
+class ReadOutageTest : public UnreadablePagesTest {
+ protected:
+  ReadOutageTest() { driver_.run_until_idle(); }
+
+  void mark_superblocks_unreadable() {
+    for (Address address = 0; address < kSuperblockCount; ++address)
+      driver_.get_image().mark_unreadable(address);
+  }
+
+  // Returns early if the store fails.
+  void run_probes(Duration duration) {
+    const TimePoint end_time = driver_.get_time() + duration;
+    while (driver_.get_time() < end_time) {
+      driver_.get_store().probe_device();
+      if (!driver_.run_step()) return;
+    }
+  }
+};
+
+TEST_F(ReadOutageTest, IdleStoreRewritesUnreadableSuperblocks) {
+  mark_superblocks_unreadable();
+  run_probes(6s);
+  ASSERT_EQ(driver_.get_store().get_status(), StoreStatus::kReady);
+  EXPECT_FALSE(driver_.get_image().has_unreadable_blocks());
+  ASSERT_EQ(driver_.reopen(), StoreStatus::kReady);
+  EXPECT_EQ(count_lost_blocks(), 0);
+}
+
+TEST_F(ReadOutageTest, ShortOutageCausesNoWriteAndLongOneFailsTheStore) {
+  const std::uint64_t write_count = driver_.get_device().get_statistics().write_count;
+  driver_.get_device().set_options({.readable_bytes = 0});
+  run_probes(4900ms);
+  EXPECT_EQ(driver_.get_store().get_status(), StoreStatus::kReady);
+  EXPECT_EQ(driver_.get_device().get_statistics().write_count, write_count);
+  run_probes(200ms);
+  EXPECT_EQ(driver_.get_store().get_status(), StoreStatus::kFailed);
+  ASSERT_EQ(driver_.reopen(), StoreStatus::kReady);
+  EXPECT_EQ(count_lost_blocks(), 0);
+}
+
+TEST_F(ReadOutageTest, StoreThatMustStayUnchangedFailsWithoutAWrite) {
+  driver_.get_options().is_unchanged_until_commit = true;
+  ASSERT_EQ(driver_.reopen(), StoreStatus::kReady);
+  mark_superblocks_unreadable();
+  run_probes(5100ms);
+  EXPECT_EQ(driver_.get_store().get_status(), StoreStatus::kFailed);
+  EXPECT_EQ(driver_.get_device().get_statistics().write_count, 0);
 }
 
 class FailingDeviceTest : public testing::Test {
