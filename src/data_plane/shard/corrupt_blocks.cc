@@ -132,4 +132,30 @@ void CorruptBlocks::erase_deleted_layers(const store::MemberStore& store) {
   });
 }
 
+void CorruptBlocks::export_ranges(MemberId member_id, std::size_t count_max,
+                                  std::vector<store::CorruptRange>& ranges) const {
+  const std::size_t size_max = ranges.size() + count_max;
+  for (const auto& [end_block, first_block] : lost_ranges_) {
+    if (ranges.size() == size_max) return;
+    ranges.push_back({.member_id = member_id,
+                      .first_block = first_block,
+                      .lost_block_count = end_block - first_block});
+  }
+  for (const auto& [key, entry] : entries_) {
+    if (ranges.size() == size_max) return;
+    ranges.push_back({.member_id = member_id,
+                      .first_block = key.first,
+                      .layer = key.second,
+                      .sequence = entry.sequence});
+  }
+}
+
+void CorruptBlocks::restore_range(const store::CorruptRange& range) {
+  if (range.lost_block_count > 0) {
+    add_lost_range({range.first_block, range.first_block + range.lost_block_count});
+  } else {
+    add_block(range.first_block, range.layer, range.sequence, /*needs_id=*/false);
+  }
+}
+
 }  // namespace keel::shard

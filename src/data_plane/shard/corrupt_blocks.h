@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "data_plane/replication/member.h"
+#include "data_plane/store/store.h"
 #include "data_plane/wire/corruption_id.h"
 
 namespace keel::shard {
@@ -48,6 +49,11 @@ class CorruptBlocks {
   void add_lost_range(BlockRange range);
   void erase_lost_range(const BlockRange& range);
   void erase_deleted_layers(const store::MemberStore& store);
+
+  // Appends up to `count_max` ranges to `ranges`, the lost ones first.
+  void export_ranges(MemberId member_id, std::size_t count_max,
+                     std::vector<store::CorruptRange>& ranges) const;
+  void restore_range(const store::CorruptRange& range);
 
  private:
   static constexpr std::size_t kEntryCountMax = 2 * kRetainedCountMin;

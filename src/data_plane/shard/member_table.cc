@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <iterator>
 
 #include "data_plane/shard/origin.h"
 #include "data_plane/shard/space_limits.h"
@@ -28,7 +29,10 @@ std::shared_ptr<HostedMember> MemberTable::find_member(MemberId member_id) {
   store::MemberStore* const member_store = store_.find_member(member_id);
   if (member_store == nullptr) return nullptr;
   auto& member = members_[member_id];
-  if (!member) member = std::make_shared<HostedMember>(*member_store, timers_.get_time());
+  if (member) return member;
+  member = std::make_shared<HostedMember>(*member_store, timers_.get_time());
+  for (const store::CorruptRange& range : find_saved_ranges(member_id))
+    member->corrupt_blocks.restore_range(range);
   return member;
 }
 
@@ -255,8 +259,33 @@ void MemberTable::advance_survey(MemberSurvey& survey, std::size_t member_count_
   const auto members = store_.list_members_from(survey.next_member_id, member_count_max);
   for (const store::MemberStore* const member : members) survey_member(*member, survey);
   survey.is_complete = members.size() < member_count_max;
+  if (!survey.is_complete) return;
   const TimePoint now = timers_.get_time();
-  if (survey.is_complete) survey.activity_interval = now - std::exchange(measurement_time_, now);
+  survey.activity_interval = now - std::exchange(measurement_time_, now);
+  save_corrupt_blocks(survey.corrupt_member_ids);
+}
+
+// Each member gets an equal share of the list. The scrubber finds the omitted blocks again.
+void MemberTable::save_corrupt_blocks(std::span<const MemberId> member_ids) {
+  const std::size_t count_max = store_.get_corrupt_range_count_max();
+  member_ids = member_ids.first(std::min(member_ids.size(), count_max));
+  std::vector<store::CorruptRange> ranges;
+  for (const MemberId member_id : member_ids) {
+    const std::size_t share = count_max / member_ids.size();
+    if (const auto entry = members_.find(member_id); entry != members_.end()) {
+      entry->second->corrupt_blocks.export_ranges(member_id, share, ranges);
+    } else {
+      const std::span<const store::CorruptRange> saved = find_saved_ranges(member_id);
+      std::ranges::copy(saved.first(std::min(saved.size(), share)), std::back_inserter(ranges));
+    }
+  }
+  store_.set_corrupt_ranges(std::move(ranges));
+}
+
+std::span<const store::CorruptRange> MemberTable::find_saved_ranges(MemberId member_id) const {
+  const std::vector<store::CorruptRange>& ranges = store_.get_corrupt_ranges();
+  return {std::ranges::lower_bound(ranges, member_id, {}, &store::CorruptRange::member_id),
+          std::ranges::upper_bound(ranges, member_id, {}, &store::CorruptRange::member_id)};
 }
 
 void MemberTable::survey_member(const store::MemberStore& member_store, MemberSurvey& survey) {
@@ -271,7 +300,10 @@ void MemberTable::survey_member(const store::MemberStore& member_store, MemberSu
   }
 
   const auto entry = members_.find(member_id);
-  if (entry == members_.end()) return;
+  if (entry == members_.end()) {
+    if (!find_saved_ranges(member_id).empty()) survey.corrupt_member_ids.push_back(member_id);
+    return;
+  }
   HostedMember& member = *entry->second;
   count_witness_blocks(member);  // A checkpoint frees a witness's blocks without any request.
   if (!member.corrupt_blocks.is_empty()) survey.corrupt_member_ids.push_back(member_id);

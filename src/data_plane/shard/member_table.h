@@ -62,6 +62,8 @@ class MemberTable {
   void create_if_new(MemberId member_id, const wire::Capability& capability);
   void count_witness_blocks(HostedMember& member);
   void survey_member(const store::MemberStore& member_store, MemberSurvey& survey);
+  void save_corrupt_blocks(std::span<const MemberId> member_ids);
+  std::span<const store::CorruptRange> find_saved_ranges(MemberId member_id) const;
   void delete_member(MemberId member_id);
   void update_policy(HostedVolume& volume);
 

@@ -1,5 +1,6 @@
 #include "data_plane/store/checkpoint_loader.h"
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <vector>
@@ -142,6 +143,10 @@ Task load_checkpoint(Components& store) {
     store.garbage.push_back(decoder.read_subtree());
   }
   if (!decoder.is_at_end()) store.scrub_position = decoder.read<ScrubPosition>();
+  while (!decoder.is_at_end()) store.corrupt_ranges.push_back(decoder.read_corrupt_range());
+  if (!std::ranges::is_sorted(store.corrupt_ranges, {}, &CorruptRange::member_id)) {
+    throw make_damage("the checkpoint's corrupt ranges are not in the order of member_id");
+  }
   store.state = header.state;
   store.allocator.adjust_map_page_count(header.map_page_count);
 

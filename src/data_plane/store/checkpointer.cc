@@ -72,6 +72,23 @@ bool Checkpointer::reclaim_space() {
   return has_changes || !store_.garbage.empty() || !store_.runner.is_idle();
 }
 
+void Checkpointer::set_corrupt_ranges(std::vector<CorruptRange> ranges) {
+  if (ranges != store_.corrupt_ranges) {
+    MemberId previous_id{};
+    for (const CorruptRange& range : ranges) {
+      if (std::exchange(previous_id, range.member_id) == range.member_id) continue;
+      has_new_corrupt_member_ |= !std::ranges::binary_search(store_.corrupt_ranges, range.member_id,
+                                                             {}, &CorruptRange::member_id);
+    }
+    store_.corrupt_ranges = std::move(ranges);
+    schedule();
+  }
+  // Continuous writes postpone a scheduled checkpoint. One that starts during a read outage might
+  // discard map pages, so the list is no reason to start it then.
+  if (has_new_corrupt_member_ && !store_.io_queue.has_recent_temporary_error())
+    request_checkpoint();
+}
+
 void Checkpointer::import_blocks(ImportOperation& operation) {
   tree_importer_.enqueue(operation);
   request_checkpoint();
@@ -241,6 +258,8 @@ Task Checkpointer::write_root(StoreState state) {
     co_await store_.runner.charge(kItemCost);
   }
   append_bytes(chain_bytes_, get_object_bytes(store_.scrub_position));
+  append_bytes(chain_bytes_, std::as_bytes(std::span{store_.corrupt_ranges}));
+  has_new_corrupt_member_ = false;
   co_await write_chain(store_.root_chain);
 }
 

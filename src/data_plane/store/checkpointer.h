@@ -19,6 +19,7 @@ class Checkpointer {
   // Has a checkpoint start as soon as none is running.
   void request_checkpoint() { garbage_deadline_ = kImmediately; }
   bool reclaim_space();
+  void set_corrupt_ranges(std::vector<CorruptRange> ranges);
   void import_blocks(ImportOperation& operation);
 
   // Returns when the next checkpoint is due, provided that none is running.
@@ -57,6 +58,8 @@ class Checkpointer {
   std::vector<std::byte> chain_bytes_;   // The input of write_chain.
   std::uint64_t frozen_leaf_count_ = 0;  // Dirty, while the running checkpoint merges them.
   bool is_scheduled_ = false;
+  // store_.corrupt_ranges has gained a member since a checkpoint last wrote it.
+  bool has_new_corrupt_member_ = false;
   TimePoint start_time_;  // Of the last checkpoint.
   TimePoint idle_deadline_ = kNever;
   TimePoint garbage_deadline_ = kNever;

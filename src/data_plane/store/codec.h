@@ -82,6 +82,16 @@ class Decoder {
     return retention;
   }
 
+  CorruptRange read_corrupt_range() {
+    const auto range = read<CorruptRange>();
+    if (range.first_block >= kStripeBlockCountMax ||
+        range.lost_block_count > kStripeBlockCountMax - range.first_block) {
+      throw make_damage("invalid corrupt range with first_block={} lost_block_count={}",
+                        range.first_block, range.lost_block_count);
+    }
+    return range;
+  }
+
   Subtree read_subtree() { return check_subtree(read<Subtree>()); }
 
   StoredLayer read_layer(Sequence previous_sequence) {

@@ -40,6 +40,7 @@ struct Components {
 
   StoreState state;
   ScrubPosition scrub_position;
+  std::vector<CorruptRange> corrupt_ranges;
   Superblock superblock;
   Address stale_superblock_address = 0;  // The copy to overwrite first.
   // Recovery has yet to write `superblock`, which must precede any other write.

@@ -245,7 +245,8 @@ struct StoreState {
 };
 
 // Followed by a BlockPointer per bitmap page, per share page and per bucket chain, a Subtree per
-// unreferenced subtree whose blocks are not yet freed, and from version 2 on a ScrubPosition.
+// unreferenced subtree whose blocks are not yet freed, and from version 2 on a ScrubPosition and
+// any number of CorruptRange, up to the end of the chain.
 struct RootHeader {
   StoreState state;
   std::uint64_t map_page_count = 0;

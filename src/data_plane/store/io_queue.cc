@@ -98,6 +98,7 @@ bool IoQueue::continue_retry(Request& request, bool is_success) {
     request.transfer.has_unreadable_block_ = true;
     request.transfer.has_temporary_error_ |=
         !is_success || read_errors_.record_failure(address, now_);
+    if (request.transfer.has_temporary_error_) temporary_error_expiry_ = now_ + kOutageTimeout;
   }
   if (++request.retry_index == request.block_count) return false;
   submit_retry(request, address + 1);

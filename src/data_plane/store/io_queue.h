@@ -67,6 +67,8 @@ class IoQueue {
 
   const DeviceLoad& get_load() const { return load_; }
   bool has_failing_device() const { return read_errors_.has_failing_device(); }
+  // Whether a read has had a temporary error within the last kOutageTimeout.
+  bool has_recent_temporary_error() const { return now_ < temporary_error_expiry_; }
   // Whether all reads have failed for kOutageTimeout. The caller must then run rewrite_superblocks,
   // which ends the outage or fails the store. Otherwise the store fails kOutageTimeout later.
   bool has_outage_timed_out() const { return outage_deadline_ != kNever; }
@@ -135,6 +137,7 @@ class IoQueue {
   // No probe or write of a superblock has succeeded since probe_failure_start_.
   TimePoint probe_failure_start_ = kNever;
   TimePoint last_probe_failure_time_;
+  TimePoint temporary_error_expiry_;
   Size size_ = read_size();
   DeviceLoad load_;
   ObjectPool<Request> request_pool_;

@@ -12,6 +12,7 @@ namespace {
 
 // The shard serves nothing during recovery.
 constexpr unsigned kRecoveryPace = 3;
+constexpr std::uint64_t kCorruptRangeCountMax = 4096;
 
 class DeviceStore final : public Store {
  public:
@@ -66,6 +67,17 @@ class DeviceStore final : public Store {
     store_.scrub_position = position;
     store_.log_writer.add_record({.type = RecordType::kSetScrubPosition},
                                  get_object_bytes(position));
+  }
+
+  const std::vector<CorruptRange>& get_corrupt_ranges() const override {
+    return store_.corrupt_ranges;
+  }
+  void set_corrupt_ranges(std::vector<CorruptRange> ranges) override {
+    checkpointer_.set_corrupt_ranges(std::move(ranges));
+  }
+  // The list must fit the reserve for checkpoints, which grows with the device.
+  std::size_t get_corrupt_range_count_max() const override {
+    return std::min(store_.io_queue.get_block_count() / 64, kCorruptRangeCountMax);
   }
 
   std::uint64_t get_generation() const override { return store_.state.generation; }

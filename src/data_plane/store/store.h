@@ -86,6 +86,18 @@ struct LostRange {
   std::uint64_t end_block = 0;
 };
 
+// A corrupt block, or a range with lost blocks, that awaits repair.
+struct CorruptRange {
+  MemberId member_id{};
+  std::uint64_t first_block = 0;
+  std::uint64_t lost_block_count = 0;  // Zero for a corrupt block.
+  // Of a corrupt block.
+  Sequence layer{};
+  Sequence sequence{};
+
+  bool operator==(const CorruptRange&) const = default;
+};
+
 struct ImportSource {
   MemberId member_id{};
   Sequence shared_through{};  // Its writes up to this one are also writes of the importing member.
@@ -153,6 +165,12 @@ class Store : public io::Poller {
   virtual std::vector<LostRange> take_lost_ranges() = 0;
   virtual ScrubPosition get_scrub_position() const = 0;
   virtual void set_scrub_position(const ScrubPosition& position) = 0;
+
+  // The store keeps this list for its shard, across restarts. It is in the order of member_id, and
+  // only checkpoints save it, so it may be outdated. Set it periodically, even if it is unchanged.
+  virtual const std::vector<CorruptRange>& get_corrupt_ranges() const = 0;
+  virtual void set_corrupt_ranges(std::vector<CorruptRange> ranges) = 0;
+  virtual std::size_t get_corrupt_range_count_max() const = 0;
 
   // The control plane records the generation, to detect a disk that was rolled back.
   virtual std::uint64_t get_generation() const = 0;

@@ -38,6 +38,15 @@ class ObservedStore final : public store::Store {
   void set_scrub_position(const store::ScrubPosition& position) override {
     store_->set_scrub_position(position);
   }
+  const std::vector<store::CorruptRange>& get_corrupt_ranges() const override {
+    return store_->get_corrupt_ranges();
+  }
+  void set_corrupt_ranges(std::vector<store::CorruptRange> ranges) override {
+    store_->set_corrupt_ranges(std::move(ranges));
+  }
+  std::size_t get_corrupt_range_count_max() const override {
+    return store_->get_corrupt_range_count_max();
+  }
   std::uint64_t get_generation() const override { return store_->get_generation(); }
   void set_generation(std::uint64_t generation) override { store_->set_generation(generation); }
   Revision get_reconciled_revision() const override { return store_->get_reconciled_revision(); }

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known_issue.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -146,9 +145,23 @@ TEST_F(ReadErrorTest, RestartKeepsTheReportOfACorruptBlock) {
   ASSERT_TRUE(cluster_.loop.run_until(is_reported, 300s));  // The scrubber finds it.
   cluster_.loop.run_for(30s);                               // It saves a position beyond the block.
   ASSERT_TRUE(is_reported());
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    cluster_.kill_node(0);
+    cluster_.start_node(0);
+    EXPECT_TRUE(is_reported());
+    cluster_.loop.run_for(3s);
+    EXPECT_TRUE(is_reported());
+  }
+
+  // The repair uses the restored list, long before the scrubber returns to the block.
+  cluster_.start_node(1);
+  client_.run(Operation::kWrite, 16 << 20, kBlockBytes, 1);
+  ASSERT_TRUE(cluster_.loop.run_until(std::not_fn(is_reported), 10s));
+  EXPECT_EQ(cluster_.get_node(0).shard->get_statistics().repaired_block_count, 1);
+  cluster_.loop.run_for(3s);
   cluster_.kill_node(0);
   cluster_.start_node(0);
-  test::expect_known_issue([&] { EXPECT_TRUE(cluster_.loop.run_until(is_reported, 10s)); });
+  EXPECT_FALSE(is_reported());
 }
 
 }  // namespace

@@ -73,6 +73,23 @@ TEST_P(CorruptMapPageTest, ScrubRepairsItFromTheOtherReplica) {
   EXPECT_EQ(count_failed_reads(1), 0);
 }
 
+TEST_P(CorruptMapPageTest, RestartKeepsItsReportUntilTheRepair) {
+  cluster_.kill_node(1);
+  corrupt_page();
+  restart_node();
+  const auto is_reported = [&] { return reports_corrupt_member(*cluster_.get_node(0).shard); };
+  ASSERT_TRUE(cluster_.loop.run_until(is_reported, kScrubInterval));
+  cluster_.loop.run_for(1s);
+  restart_node();
+  EXPECT_TRUE(is_reported());
+  cluster_.start_node(1);
+  client_.run(Operation::kWrite, 900 * kMiB, kBlockBytes, 2);
+  ASSERT_TRUE(cluster_.loop.run_until(std::not_fn(is_reported), 10s));
+  client_.wait_until_clean();
+  cluster_.kill_node(1);
+  EXPECT_EQ(count_failed_reads(1), 0);
+}
+
 TEST_P(CorruptMapPageTest, ScrubRewritesItFromTheCache) {
   corrupt_page();
   cluster_.kill_node(1);

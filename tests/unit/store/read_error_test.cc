@@ -176,6 +176,45 @@ TEST_F(ReadOutageTest, StoreThatMustStayUnchangedFailsWithoutAWrite) {
   EXPECT_EQ(driver_.get_device().get_statistics().write_count, 0);
 }
 
+// The commits never pause long enough for a scheduled checkpoint.
+class CorruptRangesTest : public UnreadablePagesTest {
+ protected:
+  void run_commits(Duration duration) {
+    const TimePoint end_time = driver_.get_time() + duration;
+    while (driver_.get_time() < end_time) {
+      driver_.get_store().set_corrupt_ranges(ranges_);
+      driver_.get_member(1).advance(Sequence{++sequence_});
+      driver_.commit();
+      for (const TimePoint time = driver_.get_time() + 500ms; driver_.get_time() < time;) {
+        driver_.get_store().probe_device();
+        ASSERT_TRUE(driver_.run_step());
+      }
+    }
+  }
+
+  std::uint64_t sequence_ = 1;
+  const std::vector<CorruptRange> ranges_{
+      {.member_id = MemberId{1}, .first_block = 7, .layer = kLiveLayer, .sequence = Sequence{1}},
+      {.member_id = MemberId{2}, .lost_block_count = kStripeBlockCountMax}};
+};
+
+TEST_F(CorruptRangesTest, NewMemberIsSavedAtOnce) {
+  run_commits(500ms);
+  ASSERT_EQ(driver_.reopen(), StoreStatus::kReady);
+  EXPECT_EQ(driver_.get_store().get_corrupt_ranges(), ranges_);
+}
+
+TEST_F(CorruptRangesTest, TemporaryReadErrorPostponesTheCheckpoint) {
+  for (const Duration duration : {Duration{4s}, Duration{6s}}) {
+    driver_.get_device().set_options({.readable_bytes = kSuperblockCount * kBlockBytes});
+    ASSERT_NE(driver_.read_block(driver_.get_member(2), 0).state, BlockState::kData);
+    driver_.get_device().set_options({});
+    run_commits(duration);
+    ASSERT_EQ(driver_.reopen(), StoreStatus::kReady);
+    EXPECT_EQ(driver_.get_store().get_corrupt_ranges().empty(), duration < 5s);
+  }
+}
+
 class FailingDeviceTest : public testing::Test {
  protected:
   static constexpr std::uint64_t kBlockCount = 1024;
