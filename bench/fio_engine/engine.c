@@ -151,7 +151,7 @@ static struct fio_option option_table[] = {
 /* fio looks this name up. */
 struct ioengine_ops ioengine = {.name = "keel",
                                 .version = FIO_IOOPS_VERSION,
-                                .flags = FIO_DISKLESSIO | FIO_NOEXTEND | FIO_NODISKUTIL,
+                                .flags = FIO_DISKLESSIO | FIO_NOEXTEND | FIO_NODISKUTIL | FIO_NO_OFFLOAD,
                                 .setup = read_volume_size,
                                 .init = start_job,
                                 .cleanup = finish_job,

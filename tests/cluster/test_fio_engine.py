@@ -32,5 +32,12 @@ def test_busy_requests_are_retried(shared_cluster):
     assert "io=2048KiB" in run_fio(shared_cluster, "capped", "--rw=read", "--iodepth=512").stdout
 
 
+def test_offloaded_submission_is_refused(shared_cluster):
+    shared_cluster.create_volume("offloaded", "1MiB")
+    result = run_fio(shared_cluster, "offloaded", "--io_submit_mode=offload", "--iodepth=4",
+                     expected_exit_code=1)
+    assert "can't be used with offloaded submit" in result.stderr
+
+
 def test_missing_volume_is_named(shared_cluster):
     assert "absent" in run_fio(shared_cluster, "absent", expected_exit_code=1).stderr
