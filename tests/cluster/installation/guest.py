@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import fcntl
 import json
 import os
 import socket
@@ -45,10 +46,18 @@ def build_image():
 def bootstrap_image(directory, package_list):
     """Writes root.raw, vmlinuz and initrd.img, unless `directory` has them for these packages."""
     stamp_path = directory / "packages"
-    if stamp_path.exists() and stamp_path.read_text() == package_list:
-        return
     directory.mkdir(exist_ok=True)
-    stamp_path.unlink(missing_ok=True)
+    # Each parallel worker calls this, and must not rewrite an image that another one has booted.
+    with open(directory / "lock", "w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if stamp_path.exists() and stamp_path.read_text() == package_list:
+            return
+        stamp_path.unlink(missing_ok=True)
+        write_image(directory, package_list)
+        stamp_path.write_text(package_list)
+
+
+def write_image(directory, package_list):
     with tempfile.TemporaryDirectory() as root:
         os.chmod(root, 0o755)
         subprocess.run(
@@ -58,7 +67,6 @@ def bootstrap_image(directory, package_list):
         Path(root, "var/lib/man-db/auto-update").unlink(missing_ok=True)
         run_command("cp", f"{root}/vmlinuz", f"{root}/initrd.img", directory)
         run_command("mkfs.ext4", "-qF", "-d", root, directory / "root.raw", IMAGE_SIZE)
-    stamp_path.write_text(package_list)
 
 
 class Guest:
