@@ -11,15 +11,18 @@ namespace keel::client {
 namespace {
 
 gcry_cipher_hd_t open_cipher() {
-  // The version check initializes the library.
-  static const char* const version = gcry_check_version(nullptr);
-  KEEL_ASSERT(version != nullptr);
+  initialize_cipher_library();
   gcry_cipher_hd_t handle = nullptr;
   KEEL_ASSERT(gcry_cipher_open(&handle, GCRY_CIPHER_AES256, GCRY_CIPHER_MODE_XTS, 0) == 0);
   return handle;
 }
 
 }  // namespace
+
+void initialize_cipher_library() {
+  static const char* const version = gcry_check_version(nullptr);
+  KEEL_ASSERT(version != nullptr);
+}
 
 BlockCipher::BlockCipher(const wire::VolumeKey& key) : handle_(open_cipher(), gcry_cipher_close) {
   KEEL_ASSERT(gcry_cipher_setkey(handle_.get(), key.data(), key.size()) == 0);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "data_plane/client/block_cipher.h"
 #include "data_plane/client/volume.h"
 
 namespace keel::client {
@@ -86,6 +87,7 @@ class PollingEngine final : public Engine {
 }  // namespace
 
 std::unique_ptr<Engine> create_engine(io::Network& network, const EngineOptions& options) {
+  initialize_cipher_library();
   return std::make_unique<PollingEngine>(network, options);
 }
 
