@@ -1,6 +1,6 @@
 # A failed start dropped the saved vhost-user sessions
 
-Script: `failed_start_drops_session`. [A crash during the start](bug-crash-during-start-drops-session.md) still drops them. Found by models that tested the connectors.
+Script: `failed_start_drops_session`. Found by models that tested the connectors.
 
 **How it showed.** Under systemd, each start of the agent failed because `nbd_listen` was in use. After 28 to 170 starts a paused guest lost its connection,
 and never got its disk back.
@@ -8,7 +8,6 @@ and never got its disk back.
 **Cause.** The agent takes the sessions from the store before it opens its other sockets. A session that had not yet handled all its saved messages did not
 save itself at the stop.
 
-**Fix.** It saves the handled messages and then the rest. It has no cost. Saving at once after the take would also cover a kill in the milliseconds of the
-restoration, but a session whose messages crash the agent would then crash every later one, and stop all the host's volumes.
+**Fix.** It saves the handled messages and then the rest. It has no cost. [A crash during the start](bug-crash-during-start-drops-session.md) needed another fix.
 
-**Tests.** `SessionStoreTest.SessionOutlastsStopsAtEachPointOfItsRestoration`. `SessionOutlastsAKillDuringItsRestoration` is the expected failure.
+**Test.** `SessionStoreTest.SessionOutlastsStopsAtEachPointOfItsRestoration`.

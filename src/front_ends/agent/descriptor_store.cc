@@ -72,8 +72,9 @@ ExportDescriptors DescriptorStore::open_export(VolumeId volume_id, Protocol prot
     refuse_descriptors(descriptors.listener);
     replace_descriptor(name, descriptors.listener);
   } else {
-    descriptors.saved_session = vhost::SessionStore::take_session(inherited);
-    replace_descriptor(name, descriptors.session_store.emplace().get_descriptor());
+    vhost::SessionStore& store = descriptors.session_store.emplace();
+    descriptors.saved_session = store.inherit_session(inherited);
+    replace_descriptor(name, store.get_descriptor());
   }
   return descriptors;
 }

@@ -42,6 +42,11 @@ bool MessageSocket::has_hung_up() const {
   return poll(&entry, 1, 0) > 0;
 }
 
+bool MessageSocket::is_readable() const {
+  pollfd entry{.fd = descriptor_.get(), .events = POLLIN};
+  return poll(&entry, 1, 0) != 0;
+}
+
 void MessageSocket::send(const Message& message) const {
   Message packet =
       make_message(message.type, MessageHeader{message.type, message.flags | kVersion,

@@ -56,6 +56,8 @@ class MessageSocket {
 
   int get_descriptor() const { return descriptor_.get(); }
   bool has_hung_up() const;
+  // Also true at the end of the connection, and if the check fails.
+  bool is_readable() const;
 
   // A full socket is an error, because a peer reads each reply before it sends another request.
   void send(const Message& message) const;

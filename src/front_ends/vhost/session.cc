@@ -87,6 +87,11 @@ void Session::receive_message() {
     message_ = std::move(saved_messages_.front());
     return saved_messages_.pop_front();
   }
+  // The inherited copy of the setup stays valid until the next message.
+  if (store_.is_restoring() && !socket_.is_readable()) {
+    is_readable_ = false;
+    return schedule_save();
+  }
   save_timer_.cancel();
   store_.clear();
   message_ = socket_.receive();
@@ -100,10 +105,12 @@ bool Session::needs_save() const {
 }
 
 void Session::schedule_save() {
-  if (needs_save()) context_.timers.schedule(save_timer_, context_.timers.get_time() + kSaveDelay);
+  if (needs_save() || store_.is_restoring())
+    context_.timers.schedule(save_timer_, context_.timers.get_time() + kSaveDelay);
 }
 
 void Session::save_session() try {
+  if (store_.is_restoring()) return store_.finish_restoration();
   std::vector<const Message*> messages = setup_log_.list_messages();
   // An agent whose start fails stops before it has handled them all.
   for (const Message& message : saved_messages_) messages.push_back(&message);

@@ -11,7 +11,8 @@ namespace keel::vhost {
 namespace {
 
 // The first packet has one of these and a payload for each message. Any further packet only
-// carries descriptors. The connection is the last descriptor of all.
+// carries descriptors. The connection is the last descriptor of all. During a restoration, a
+// packet of one byte and no descriptor precedes them, with the count of restorations.
 struct SavedHeader {
   MessageType type{};
   std::uint32_t descriptor_count = 0;
@@ -70,25 +71,52 @@ void SessionStore::save_session(int connection, std::span<const Message* const> 
 
   for (std::span<const int> remaining{descriptors}; !remaining.empty(); ++packet_count_) {
     const std::size_t count = std::min(remaining.size(), kTransferDescriptorCountMax);
-    if (packet_count_ > 0) contents.payload.resize(1);
     if (send_with_descriptors(writer_.get(), contents.payload, remaining.first(count)) < 0) {
       const int error_number = errno;
       clear();
       reactor::throw_system_error("save", "a vhost-user session", error_number);
     }
     remaining = remaining.subspan(count);
+    contents.payload.resize(1);
   }
 }
 
 // The kernel closes the descriptors of a packet that is received without room for them.
 void SessionStore::clear() {
   for (; packet_count_ > 0; --packet_count_) recv(reader_.get(), nullptr, 0, MSG_DONTWAIT);
+  is_restoring_ = false;
 }
 
-std::optional<SavedSession> SessionStore::take_session(const reactor::FileDescriptor& descriptor) {
+void SessionStore::finish_restoration() {
+  if (!std::exchange(is_restoring_, false)) return;
+  recv(reader_.get(), nullptr, 0, MSG_DONTWAIT);
+  --packet_count_;
+}
+
+// After a failure the store is empty, so the Session repeats the save and logs its error.
+void SessionStore::save_inherited_session(const SavedSession& session,
+                                          std::uint8_t restoration_count) try {
+  if (send(writer_.get(), &restoration_count, 1, MSG_DONTWAIT | MSG_NOSIGNAL) != 1) return;
+  ++packet_count_;
+  is_restoring_ = true;
+  std::vector<const Message*> messages;
+  messages.reserve(session.setup_messages.size());
+  for (const Message& message : session.setup_messages) messages.push_back(&message);
+  save_session(session.connection.get_descriptor(), messages);
+} catch (const Error&) {
+  clear();
+}
+
+std::optional<SavedSession> SessionStore::inherit_session(
+    const reactor::FileDescriptor& descriptor) {
   Message contents{.payload = std::vector<std::byte>(kPacketBytesMax)};
-  const ssize_t byte_count =
+  ssize_t byte_count =
       receive_with_descriptors(descriptor.get(), contents.payload, contents.descriptors);
+  std::uint8_t restoration_count = 0;
+  if (byte_count == 1 && contents.descriptors.empty()) {
+    restoration_count = contents.get_object<std::uint8_t>();
+    byte_count = receive_with_descriptors(descriptor.get(), contents.payload, contents.descriptors);
+  }
   if (byte_count < 0) return std::nullopt;
   contents.payload.resize(byte_count);
   std::array<std::byte, 1> filler{};
@@ -97,6 +125,8 @@ std::optional<SavedSession> SessionStore::take_session(const reactor::FileDescri
   try {
     SavedSession session = parse_session(std::move(contents));
     if (session.connection.has_hung_up()) return std::nullopt;
+    if (restoration_count < kRestorationCountMax)
+      save_inherited_session(session, restoration_count + 1);
     return session;
   } catch (const Error&) {
     return std::nullopt;  // The previous agent ended in the middle of a save or a clear.

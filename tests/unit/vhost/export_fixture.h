@@ -39,8 +39,8 @@ class ExportFixture : public testing::Test {
   }
 
   void start_export() {
-    auto saved_session = SessionStore::take_session(stored_descriptor);
     SessionStore store;
+    auto saved_session = store.inherit_session(stored_descriptor);
     if (has_service_manager)
       stored_descriptor = reactor::FileDescriptor{dup(store.get_descriptor().get())};
     volume_export.emplace(server, poller, unmapper, "serial", volume,

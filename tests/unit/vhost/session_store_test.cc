@@ -3,7 +3,6 @@
 #include <poll.h>
 #include <sys/socket.h>
 
-#include "support/known_issue.h"
 #include "unit/vhost/export_fixture.h"
 
 namespace keel::vhost {
@@ -24,6 +23,14 @@ class SessionStoreTest : public ExportFixture {
     wait_until_saved();
     crash_export();
     start_export();
+  }
+  // No Session exists, so no destructor can save it.
+  void crash_during_start(int start_count) {
+    for (int index = 0; index < start_count; ++index) {
+      SessionStore store;
+      EXPECT_TRUE(store.inherit_session(stored_descriptor).has_value());
+      stored_descriptor = reactor::FileDescriptor{dup(store.get_descriptor().get())};
+    }
   }
   void run_for_save_delays() {
     const TimePoint end = BootClock::now() + 3 * Session::kSaveDelay;
@@ -86,7 +93,56 @@ TEST_F(SessionStoreTest, SessionOutlastsStopsAtEachPointOfItsRestoration) {
 
 TEST_F(SessionStoreTest, SessionOutlastsAKillDuringItsRestoration) {
   restart_export();
-  test::expect_known_issue([this] { EXPECT_TRUE(is_saved()); });
+  for (int iteration_count = 0; iteration_count < 40; ++iteration_count) {
+    ASSERT_TRUE(is_saved()) << iteration_count;
+    reactor.run_once(0s);
+  }
+  wait_until_saved();
+  crash_export();
+  crash_during_start(SessionStore::kRestorationCountMax - 1);
+  start_export();
+  EXPECT_EQ(wait_for(submit(Operation::kWrite, 0, 512, /*queue_index=*/1)), StatusCode::kOk);
+}
+
+TEST_F(SessionStoreTest, SessionThatCrashesEachStartIsDropped) {
+  wait_until_saved();
+  crash_export();
+  crash_during_start(SessionStore::kRestorationCountMax);
+  EXPECT_FALSE(guest->get_socket().has_hung_up());
+  crash_during_start(1);
+  EXPECT_TRUE(guest->get_socket().has_hung_up());
+}
+
+TEST_F(SessionStoreTest, CompleteRestorationResetsTheCount) {
+  for (int round = 0; round < 2; ++round) {
+    wait_until_saved();
+    crash_export();
+    crash_during_start(SessionStore::kRestorationCountMax - 1);
+    start_export();
+    run_until_idle();
+    run_for_save_delays();
+    run_until_idle();
+  }
+  EXPECT_EQ(wait_for(submit(Operation::kWrite, 0, 512)), StatusCode::kOk);
+}
+
+TEST_F(SessionStoreTest, MessageDuringTheRestorationReplacesTheInheritedSetup) {
+  wait_until_saved();
+  crash_export();
+  guest->get_socket().send(make_message(MessageType::kGetQueueBase, vhost_vring_state{}));
+  start_export();
+  run_until_idle();
+  restart_export();
+  const GuestRequest& stopped = submit(Operation::kWrite, 0, 512);
+  EXPECT_EQ(wait_for(submit(Operation::kWrite, 512, 512, /*queue_index=*/1)), StatusCode::kOk);
+  EXPECT_FALSE(is_stored(stopped));
+}
+
+TEST_F(SessionStoreTest, ExportThatClosesDuringTheRestorationEndsTheConnection) {
+  restart_export();
+  volume_export->close();
+  test::run_until(reactor, [this] { return guest->get_socket().has_hung_up(); });
+  EXPECT_FALSE(is_saved() && SessionStore{}.inherit_session(stored_descriptor));
 }
 
 TEST_F(SessionStoreTest, StoppedQueueStaysStopped) {
