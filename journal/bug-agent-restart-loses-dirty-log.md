@@ -25,8 +25,8 @@ No back end can complete that memory:
 | Make the migration fail | A disconnected back end has no part in it |
 
 **Fix.** The destination can notice. At a disconnection QEMU unmaps the used ring as written, so that page does migrate, and its `avail_event` is unused without
-`VIRTIO_RING_F_EVENT_IDX`. The first read under logging sets `MemoryState::kLogged` in every ring. A queue's stop, or the end of logging, clears it. A session
-that creates its inflight file and finds the mark is a destination whose memory can be incomplete. It serves no queue, and says why in the log and in
+`VIRTIO_RING_F_EVENT_IDX`. The first read under logging sets `MemoryState::kLogged` in every ring. A queue's stop, or the end of logging, clears it. A queue
+that finds the mark at its first start with an inflight file is on a destination whose memory can be incomplete. It serves no queue, and says why in the log and in
 `keel cluster status --wait-healthy`. It never asks for the lease, so the source's guest can resume without a loss. A bit in the ring's flags was rejected,
 because the specification allows only 0 and 1 there.
 
@@ -40,9 +40,14 @@ the attachment's record, so it survives a restart of the agent and ends at the d
 
 **Cost.** A guest whose memory is complete waits for the operator in that second case, and also if QEMU happened to send all its read buffers.
 
-**What remains.** The destination's guest runs with the stale buffers until somebody ends it, and can send them over its network or to another disk. By reading
-the code, the mark is also lost if the guest's driver resets the device without a reboot, or if the destination's agent restarts between QEMU's request for the
-inflight file and the start of the first queue.
+**What remains.** The destination's guest runs with the stale buffers until somebody ends it, and can send them over its network or to another disk. The mark is
+also lost if the guest's driver resets the device without a reboot. The agent then gets the same messages and the same empty rings as after a reboot, which must end the
+wait. `LostDirtyLogTest.DestinationServesNoQueueAfterItsDriverResetsTheDevice` is the expected failure.
+
+**A second gap is closed.** At first only the session that had created the inflight file knew that it was new. If the destination's agent restarted between QEMU's request
+for that file and the start of the first queue, its successor took the guest for a source that reconnects, and served it. The file now has a byte for each queue after the
+logs, which the queue's first start sets. Earlier releases ignore those bytes, and their files count as used. The test is
+`LostDirtyLogTest.DestinationServesNoQueueIfItsAgentRestartsBeforeTheFirstStarts`.
 
 A random test with QEMU 7.2 killed the source's agent around each switch, and found no stale buffer in a guest that was served. When it resumed a source and killed the
 agent again during the next migration, the destination's QEMU sometimes refused to load (`last_avail_idx 0x0`). That also happens without the mark. The likely cause

@@ -15,8 +15,10 @@ constexpr std::uint64_t kProtocolFeatures =
 constexpr std::uint64_t kQueueIndexMask = 0xff;
 constexpr std::uint64_t kFlagNoEvent = 0x100;
 
+// The logs are followed by a byte for each queue, which is 1 once that queue has started. The files
+// of earlier releases lack these bytes.
 Message create_inflight_file(InflightDescription description) {
-  description.range = {.size_bytes = description.queue_count * sizeof(InflightLog)};
+  description.range = {.size_bytes = description.queue_count * (sizeof(InflightLog) + 1)};
   return make_message(MessageType::kGetInflightFile, description)
       .with_descriptor(create_memory_file("keel-inflight", description.range.size_bytes));
 }
@@ -71,7 +73,6 @@ std::optional<Message> Device::execute_message(Message& message) {
       may_be_reconnecting_ &= is_running();
       return get_config(message.get_object<ConfigHeader>());
     case MessageType::kGetInflightFile:
-      has_created_inflight_file_ = true;
       return create_inflight_file(message.get_object<InflightDescription>());
     case MessageType::kGetQueueBase:
       return stop_queue(message.get_object<vhost_vring_state>().index);
@@ -223,6 +224,7 @@ void Device::start_queue(std::uint32_t index, reactor::FileDescriptor kick_event
             ? reinterpret_cast<InflightLog*>(inflight_logs_.get_bytes().data())[index]
             : queue.private_log;
     queue.ring.emplace(memory_, queue.size, queue.addresses, log);
+    record_queue_start(index);
     check_memory_state(queue);
   }
   queue.is_enabled |= (features_ & make_mask(kFeatureProtocolFeatures)) == 0;
@@ -249,10 +251,20 @@ void Device::record_logged_read(const Ring& ring) {
   }
 }
 
-// A source that reconnects keeps its inflight file, and its memory is complete.
+// A source that reconnects keeps its inflight file, and its memory is complete. A destination's
+// file is new, but an earlier agent may have created it.
+void Device::record_queue_start(std::uint32_t index) {
+  const MutableBytes flags =
+      inflight_logs_.get_bytes().subspan(count_shared_logs() * sizeof(InflightLog));
+  if (index >= flags.size()) return;
+  const std::atomic_ref has_started{flags[index]};
+  Ring& ring = queues_[index].ring.value();
+  if (has_started.load() == std::byte{0} && ring.get_memory_state() == MemoryState::kLogged)
+    ring.set_memory_state(MemoryState::kStale);
+  has_started.store(std::byte{1});
+}
+
 void Device::check_memory_state(Queue& started_queue) {
-  if (has_created_inflight_file_ && started_queue.ring->get_memory_state() == MemoryState::kLogged)
-    started_queue.ring->set_memory_state(MemoryState::kStale);
   if (!memory_.is_logging()) clear_logged_state(started_queue);
   const auto is_stale = [](const Queue& queue) {
     return queue.ring && queue.ring->get_memory_state() == MemoryState::kStale;

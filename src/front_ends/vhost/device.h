@@ -56,6 +56,7 @@ class Device {
   Queue& get_queue(std::uint32_t index);
   void start_queue(std::uint32_t index, reactor::FileDescriptor kick_event);
   Message stop_queue(std::uint32_t index);
+  void record_queue_start(std::uint32_t index);
   void check_memory_state(Queue& started_queue);
   void clear_stale_state();
   void record_logged_read(const Ring& ring);
@@ -66,7 +67,6 @@ class Device {
   std::uint64_t features_ = 0;
   bool has_started_queue_ = false;
   bool may_be_reconnecting_ = false;
-  bool has_created_inflight_file_ = false;
   bool has_stale_memory_ = false;
   bool has_logged_stale_memory_ = false;
   GuestMemory memory_;

@@ -69,12 +69,14 @@ std::uint64_t FrontEnd::read_size_bytes() {
   return reply.get_object<std::uint64_t>(sizeof(ConfigHeader)) * kSectorBytes;
 }
 
+void FrontEnd::request_inflight_file() {
+  Message reply = call(make_message(MessageType::kGetInflightFile, inflight_description_));
+  inflight_description_ = reply.get_object<InflightDescription>();
+  inflight_file_ = reply.take_descriptor();
+}
+
 void FrontEnd::share_inflight_file() {
-  if (!inflight_file_.is_valid()) {
-    Message reply = call(make_message(MessageType::kGetInflightFile, inflight_description_));
-    inflight_description_ = reply.get_object<InflightDescription>();
-    inflight_file_ = reply.take_descriptor();
-  }
+  if (!inflight_file_.is_valid()) request_inflight_file();
   call(make_message(MessageType::kSetInflightFile, inflight_description_)
            .with_descriptor(inflight_file_));
 }

@@ -20,6 +20,8 @@ class FrontEnd {
   void disconnect() { socket_.reset(); }
   // The next connection gets an empty one, as at the destination of a migration.
   void discard_inflight_file() { inflight_file_ = {}; }
+  // Replaces it with an empty one, which the next connection shares.
+  void request_inflight_file();
   MessageSocket& get_socket() { return *socket_; }
 
   // Sends `message`, and returns its reply or its acknowledgement.

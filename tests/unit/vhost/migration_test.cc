@@ -1,5 +1,6 @@
 // A front end that reconnects during or after a live migration.
 
+#include "support/known_issue.h"
 #include "unit/vhost/export_fixture.h"
 
 namespace keel::vhost {
@@ -164,6 +165,27 @@ TEST_F(LostDirtyLogTest, DestinationServesNoQueueUntilAReset) {
   guest = std::make_unique<FrontEnd>(2, kQueueSize);
   connect(*guest);
   EXPECT_EQ(count_served_queues(), 2);
+}
+
+TEST_F(LostDirtyLogTest, DestinationServesNoQueueIfItsAgentRestartsBeforeTheFirstStarts) {
+  complete_request(Operation::kRead);
+  run_front_end([this] { guest->request_inflight_file(); });
+  reconnect();
+  EXPECT_EQ(count_served_queues(), 0);
+}
+
+// The agent gets the same messages and the same empty rings after a reboot, which is a remedy.
+TEST_F(LostDirtyLogTest, DestinationServesNoQueueAfterItsDriverResetsTheDevice) {
+  complete_request(Operation::kRead);
+  start_destination();
+  ASSERT_EQ(count_served_queues(), 0);
+  stop_queues();
+  guest->get_queues().clear();
+  while (guest->get_queues().size() < 2)
+    guest->get_queues().emplace_back(guest->get_memory(), kQueueSize);
+  start_destination();
+  const std::size_t served_count = count_served_queues();
+  test::expect_known_issue([&] { EXPECT_EQ(served_count, 0); });
 }
 
 TEST_F(LostDirtyLogTest, PermissionReleasesTheWaitingRequestsAndClearsTheMark) {
