@@ -15,7 +15,7 @@ on the source would wait for it to add another.
 
 **Cost.** The pause of such a handover includes one durable write of the record.
 
-**What remains.** If the save fails or takes 2 s, the handover proceeds, because a full or hung state directory must not stop the migrated guest. A crash before
-a later save succeeds then still loses the record.
+**What remains.** If the save fails or takes 2 s, the handover proceeds, because a full or hung state directory must not stop the migrated guest. After a failure it
+leaves [a marker elsewhere](bug-refused-records-are-lost-at-a-crash.md). A crash during a hang still loses the record.
 
 **Tests.** `test_record_of_the_handover_precedes_the_first_write_of_the_destination` and `test_handover_proceeds_if_its_record_cannot_be_saved`.

@@ -52,7 +52,7 @@ an empty file without an fsync, and `RecordingListener` holds a new connection u
 a read of `/proc` and a file's creation. A store into a mapped file would need no thread, but its page fault can block the core.
 
 If the creation fails, or takes over 2 s, the agent serves the client anyway, and each scan tries again. Otherwise a full or hung state directory would stop every
-guest that connects. Such a client is unknown after a crash.
+guest that connects. After a failure the file is [created elsewhere](bug-refused-records-are-lost-at-a-crash.md). After a hang and a crash, the client is unknown.
 
 ## Tests
 

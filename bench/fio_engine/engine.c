@@ -149,16 +149,17 @@ static struct fio_option option_table[] = {
     {0}};
 
 /* fio looks this name up. */
-struct ioengine_ops ioengine = {.name = "keel",
-                                .version = FIO_IOOPS_VERSION,
-                                .flags = FIO_DISKLESSIO | FIO_NOEXTEND | FIO_NODISKUTIL | FIO_NO_OFFLOAD,
-                                .setup = read_volume_size,
-                                .init = start_job,
-                                .cleanup = finish_job,
-                                .queue = submit_request,
-                                .getevents = wait_for_completions,
-                                .event = get_completion,
-                                .open_file = skip_file_operation,
-                                .invalidate = skip_file_operation,
-                                .options = option_table,
-                                .option_struct_size = sizeof(struct Options)};
+struct ioengine_ops ioengine = {
+    .name = "keel",
+    .version = FIO_IOOPS_VERSION,
+    .flags = FIO_DISKLESSIO | FIO_NOEXTEND | FIO_NODISKUTIL | FIO_NO_OFFLOAD,
+    .setup = read_volume_size,
+    .init = start_job,
+    .cleanup = finish_job,
+    .queue = submit_request,
+    .getevents = wait_for_completions,
+    .event = get_completion,
+    .open_file = skip_file_operation,
+    .invalidate = skip_file_operation,
+    .options = option_table,
+    .option_struct_size = sizeof(struct Options)};

@@ -6,6 +6,7 @@ import resource
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 
@@ -31,6 +32,20 @@ os.kill(int(sys.argv[2]), signal.SIGKILL)
 print("killed", flush=True)
 signal.pause()
 """
+# Connects at one line of its input, and disconnects at the next.
+RECONNECTING_CLIENT_SCRIPT = """
+import socket, sys
+while sys.stdin.readline():
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.connect(sys.argv[1])
+        assert connection.recv(1)
+        print("connected", flush=True)
+        sys.stdin.readline()
+"""
+
+
+class UnknownClientError(Exception):
+    pass
 
 
 @pytest.fixture
@@ -199,7 +214,6 @@ def test_awaited_client_outlasts_the_descriptor_limit(cluster, start_client, run
     cluster.create_volume("data", "1MiB")
     client = start_client()
     cluster.reconfigure_process("agent")
-    # libgcrypt aborts if it cannot open a file at its first use.
     wait_until(lambda: cluster.list_attachments()[0]["state"] == "attached",
                "the agent has resumed the volume")
     process_id = cluster.get_processes()["agent"]["pid"]
@@ -241,6 +255,53 @@ def test_failed_record_of_a_disconnected_client_is_repeated(cluster, start_clien
     wait_until(list_path.exists, "the agent has saved the list")
     cluster.reconfigure_process("agent")
     check_attach_is_refused(cluster, client)
+
+
+@pytest.mark.parametrize("is_detached", [False, True], ids=["connected", "disconnected"])
+def test_client_is_known_after_a_crash_although_the_state_directory_refused_its_record(
+        cluster, start_client, run_on_second_host, is_detached):
+    cluster.create_volume("data", "1MiB")
+    (cluster.directory / "agent/state/clients").touch()
+    (cluster.directory / "agent/state/disconnected-clients").mkdir()
+    client = start_client()
+    socket_directory = Path(cluster.attach_volume("data").rpartition("=")[2]).parent
+    if is_detached:
+        cluster.detach_volume("data")
+        wait_until(lambda: not any(socket_directory.glob("state-fallback/clients/*")),
+                   "only the list of disconnected clients has the client")
+    cluster.run_dev("kill", "agent")
+    run_on_second_host("volume", "attach", "data", "--force")
+    cluster.run_dev("start", "agent")
+    check_attach_is_refused(cluster, client, "--force")
+    cluster.attach_volume("data", "--force", "--allow-reconnect")
+
+
+@pytest.mark.xfail(reason="the agent serves a client whose record takes over 2 s",
+                   raises=UnknownClientError, strict=True)
+def test_client_is_known_after_a_crash_although_the_state_directory_hung(
+        cluster, start_process, run_on_second_host):
+    cluster.create_volume("data", "1MiB")
+    path = cluster.attach_volume("data").rpartition("=")[2]
+    client = start_process(sys.executable, "-c", RECONNECTING_CLIENT_SCRIPT, path,
+                           stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    print("connect", file=client.stdin, flush=True)
+    assert client.stdout.readline()
+    record_path, = wait_until(lambda: list(cluster.directory.glob("agent/state/clients/*")),
+                              "the agent has recorded the client")
+    print("disconnect", file=client.stdin, flush=True)
+    wait_until(lambda: not record_path.exists(), "a scan has removed the client")
+    os.mkfifo(record_path)  # Its open blocks.
+    print("connect", file=client.stdin, flush=True)
+    assert client.stdout.readline()
+    cluster.run_dev("kill", "agent")
+    record_path.unlink()
+    run_on_second_host("volume", "attach", "data", "--force")
+    cluster.run_dev("start", "agent")
+    body = json.dumps({"volume_name": "data", "force": True})
+    status, reply = cluster.call_agent("POST", "/v1/attach", body)
+    if status == 200:
+        raise UnknownClientError
+    assert f"process {client.pid} " in str(reply)
 
 
 def test_clients_are_recorded_while_a_standby_waits_for_a_controller(

@@ -137,9 +137,10 @@ class AttachmentManager::VolumeLock {
 
 AttachmentManager::AttachmentManager(const AgentConfig& config)
     : nbd_listen_(config.nbd_listen),
-      state_store_(config.state_directory),
-      disconnected_clients_(config.state_directory),
-      connected_clients_(config.state_directory),
+      state_store_(config.state_directory, get_fallback_directory(config.socket_directory)),
+      disconnected_clients_(config.state_directory,
+                            get_fallback_directory(config.socket_directory)),
+      connected_clients_(config.state_directory, get_fallback_directory(config.socket_directory)),
       cores_(start_cores(config)),
       admission_(cores_.size(), config.core_capacity_iops),
       descriptor_store_(config.socket_directory),

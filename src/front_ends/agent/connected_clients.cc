@@ -2,7 +2,6 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
 
@@ -25,15 +24,25 @@ ConnectedClients::ClientSet load_clients(const std::filesystem::path& directory)
   return clients;
 }
 
+std::string format_file_name(const ConnectedClient& client) {
+  return fmt::format("{}_{}_{}", format_identity(client.volume_id), client.process.process_id,
+                     client.process.start_time);
+}
+
 // All processes outside the PID namespace are equal, so a connected one may not be the awaited one.
 bool is_identifiable(const ConnectedClient& client) { return client.process.process_id != 0; }
 
 }  // namespace
 
-ConnectedClients::ConnectedClients(const std::filesystem::path& state_directory)
+ConnectedClients::ConnectedClients(const std::filesystem::path& state_directory,
+                                   const std::filesystem::path& fallback_directory)
     : directory_(state_directory / "clients"),
-      saved_clients_(load_clients(directory_)),
-      awaited_clients_(saved_clients_) {}
+      fallback_directory_(fallback_directory / "clients"),
+      fallback_clients_(load_clients(fallback_directory_)),
+      saved_clients_(load_clients(directory_)) {
+  saved_clients_.insert(fallback_clients_.begin(), fallback_clients_.end());
+  awaited_clients_ = saved_clients_;
+}
 
 void ConnectedClients::add_client(const ConnectedClient& client) {
   const std::lock_guard lock(mutex_);
@@ -69,7 +78,9 @@ void ConnectedClients::update_clients(absl::FunctionRef<std::optional<ClientSet>
       return false;
     }
     std::error_code error;
-    remove(get_path(client), error);
+    remove(directory_ / format_file_name(client), error);
+    if (fallback_clients_.erase(client) > 0)
+      remove(fallback_directory_ / format_file_name(client), error);
     return !error;
   });
   for (const ConnectedClient& client : clients) save_client(client);
@@ -104,24 +115,24 @@ void ConnectedClients::remove_awaited_clients(const AttachmentRecord& record) {
 
 // Each scan repeats a creation that has failed.
 void ConnectedClients::save_client(const ConnectedClient& client) {
-  if (saved_clients_.contains(client)) return;
-  mkdir(directory_.c_str(), S_IRWXU);
-  const std::filesystem::path path = get_path(client);
-  const reactor::FileDescriptor file{
-      open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR)};
-  if (file.is_valid()) {
+  if (saved_clients_.contains(client) && !fallback_clients_.contains(client)) return;
+  const std::filesystem::path path = directory_ / format_file_name(client);
+  const std::filesystem::path fallback_path = fallback_directory_ / path.filename();
+  if (try_create_empty_file(path)) {
     saved_clients_.insert(client);
+    if (fallback_clients_.erase(client) > 0) unlink(fallback_path.c_str());
     has_failed_ = false;
-  } else if (!std::exchange(has_failed_, true)) {
+    return;
+  }
+  if (!std::exchange(has_failed_, true)) {
     const std::string error = std::generic_category().message(errno);
     logging::log_warning("cannot record a connected client",
                          {{"path", path.native()}, {"error", error}});
   }
-}
-
-std::filesystem::path ConnectedClients::get_path(const ConnectedClient& client) const {
-  return directory_ / fmt::format("{}_{}_{}", format_identity(client.volume_id),
-                                  client.process.process_id, client.process.start_time);
+  mkdir(fallback_directory_.parent_path().c_str(), S_IRWXU);
+  if (!try_create_empty_file(fallback_path)) return;
+  saved_clients_.insert(client);
+  fallback_clients_.insert(client);
 }
 
 }  // namespace keel::agent

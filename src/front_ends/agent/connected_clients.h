@@ -24,7 +24,9 @@ class ConnectedClients {
  public:
   using ClientSet = std::set<ConnectedClient>;
 
-  explicit ConnectedClients(const std::filesystem::path& state_directory);
+  // A file that `state_directory` refuses is in `fallback_directory` until a scan can create it.
+  ConnectedClients(const std::filesystem::path& state_directory,
+                   const std::filesystem::path& fallback_directory);
 
   // Call it after the accept of the client's connection.
   void add_client(const ConnectedClient& client);
@@ -40,12 +42,13 @@ class ConnectedClients {
 
  private:
   void save_client(const ConnectedClient& client);
-  std::filesystem::path get_path(const ConnectedClient& client) const;
 
   const std::filesystem::path directory_;
+  const std::filesystem::path fallback_directory_;
   std::mutex scan_mutex_;  // Guards is_final_, and is locked before mutex_.
   bool is_final_ = false;
   mutable std::mutex mutex_;
+  ClientSet fallback_clients_;  // The saved ones whose file is in fallback_directory_.
   ClientSet saved_clients_;
   ClientSet awaited_clients_;
   ClientSet recent_clients_;  // Added since the start of the last scan, which may have missed them.

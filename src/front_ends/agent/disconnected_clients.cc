@@ -1,5 +1,8 @@
 #include "front_ends/agent/disconnected_clients.h"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <nlohmann/json.hpp>
 
 #include "common/config/files.h"
@@ -34,8 +37,16 @@ bool try_save_client_list(const std::filesystem::path& path,
 
 }  // namespace
 
-DisconnectedClients::DisconnectedClients(const std::filesystem::path& state_directory)
-    : path_(state_directory / "disconnected-clients"), clients_(load_client_list(path_)) {}
+DisconnectedClients::DisconnectedClients(const std::filesystem::path& state_directory,
+                                         const std::filesystem::path& fallback_directory)
+    : path_(state_directory / "disconnected-clients"),
+      fallback_path_(fallback_directory / path_.filename()),
+      clients_(load_client_list(path_)) {
+  // Either list can be the newer one, and a surplus client only causes a refusal.
+  const std::vector<DisconnectedClient> fallback_clients = load_client_list(fallback_path_);
+  clients_.insert(clients_.end(), fallback_clients.begin(), fallback_clients.end());
+  has_failed_ = !fallback_clients.empty();
+}
 
 void DisconnectedClients::add_clients(const AttachmentRecord& record,
                                       const std::vector<ClientProcess>& processes) {
@@ -75,6 +86,12 @@ void DisconnectedClients::repeat_failed_save() {
 void DisconnectedClients::save_clients() {
   std::erase_if(clients_, [](const auto& client) { return !client.process.is_running(); });
   has_failed_ = !try_save_client_list(path_, clients_);
+  if (has_failed_) {
+    mkdir(fallback_path_.parent_path().c_str(), S_IRWXU);
+    try_save_client_list(fallback_path_, clients_);
+  } else {
+    unlink(fallback_path_.c_str());
+  }
 }
 
 }  // namespace keel::agent

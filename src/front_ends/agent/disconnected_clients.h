@@ -18,7 +18,9 @@ struct DisconnectedClient {
 // the agent, so they would reconnect to the volume's next export. Thread-safe.
 class DisconnectedClients {
  public:
-  explicit DisconnectedClients(const std::filesystem::path& state_directory);
+  // While `state_directory` refuses the list, a copy is in `fallback_directory`.
+  DisconnectedClients(const std::filesystem::path& state_directory,
+                      const std::filesystem::path& fallback_directory);
 
   void add_clients(const AttachmentRecord& record, const std::vector<ClientProcess>& processes);
   // `volume_id` may also be the lineage's.
@@ -31,6 +33,7 @@ class DisconnectedClients {
   void save_clients();
 
   const std::filesystem::path path_;
+  const std::filesystem::path fallback_path_;
   mutable std::mutex mutex_;
   std::vector<DisconnectedClient> clients_;
   bool has_failed_ = false;

@@ -59,8 +59,21 @@ std::string load_or_create_agent_id(const std::filesystem::path& path) {
 
 }  // namespace
 
-StateStore::StateStore(const std::filesystem::path& directory)
+std::filesystem::path get_fallback_directory(const std::filesystem::path& socket_directory) {
+  return socket_directory / "state-fallback";
+}
+
+bool try_create_empty_file(const std::filesystem::path& path) {
+  mkdir(path.parent_path().c_str(), S_IRWXU);
+  return reactor::FileDescriptor{
+      open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR)}
+      .is_valid();
+}
+
+StateStore::StateStore(const std::filesystem::path& directory,
+                       std::filesystem::path fallback_directory)
     : directory_(directory),
+      fallback_directory_(std::move(fallback_directory)),
       directory_descriptor_(lock_directory(directory)),
       agent_id_(load_or_create_agent_id(directory / "agent-id")),
       lock_id_(make_lock_id(directory_descriptor_)) {}
@@ -84,6 +97,8 @@ std::vector<AttachmentRecord> StateStore::load_records() const {
       json.emplace("allows_stale_memory", false);
       AttachmentRecord record = json;
       api::validate_attachment_name(record.volume_name);
+      std::error_code ignored;
+      record.has_handed_over |= exists(get_handover_marker_path(record.volume_id), ignored);
       records.push_back(std::move(record));
     } catch (const std::exception& error) {
       logging::log_error("the record is damaged; attach its volume again",
@@ -93,15 +108,33 @@ std::vector<AttachmentRecord> StateStore::load_records() const {
   return records;
 }
 
-void StateStore::save_record(const AttachmentRecord& record) const {
+void StateStore::save_record(const AttachmentRecord& record) const try {
   config::write_private_file(get_path(record.volume_id, kRecordExtension),
                              nlohmann::json(record).dump());
+  set_handover_marker(record.volume_id, false);
+} catch (const Error&) {
+  set_handover_marker(record.volume_id, record.has_handed_over);
+  throw;
+}
+
+void StateStore::set_handover_marker(VolumeId volume_id, bool is_present) const {
+  const std::filesystem::path path = get_handover_marker_path(volume_id);
+  if (is_present) {
+    try_create_empty_file(path);
+  } else {
+    unlink(path.c_str());
+  }
+}
+
+std::filesystem::path StateStore::get_handover_marker_path(VolumeId volume_id) const {
+  return fallback_directory_ / format_identity(volume_id).append(".handover");
 }
 
 void StateStore::remove_record(VolumeId volume_id) const {
   // The key goes first, so that a crash cannot leave it to the next attachment.
   remove_pre_shared_key(volume_id);
   remove_file(get_path(volume_id, kRecordExtension));
+  set_handover_marker(volume_id, false);
 }
 
 void StateStore::remove_pre_shared_key(VolumeId volume_id) const {

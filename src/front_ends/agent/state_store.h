@@ -41,12 +41,18 @@ struct AttachmentRecord {
   bool operator==(const AttachmentRecord&) const = default;
 };
 
+// For what the state directory refuses, and only has to last as long as the clients do. The
+// packaged service has its socket_directory on another file system.
+std::filesystem::path get_fallback_directory(const std::filesystem::path& socket_directory);
+// Also creates its directory. Returns false after a failure, and leaves it in errno.
+bool try_create_empty_file(const std::filesystem::path& path);
+
 // The agent's durable state: its identity, and one file for each attachment. It holds no volume key
 // and no capability. Threads may use it at once for different volumes. Methods throw Error.
 class StateStore {
  public:
   // Creates `directory` if it is missing, and locks it. Throws kConflict if another agent has it.
-  explicit StateStore(const std::filesystem::path& directory);
+  StateStore(const std::filesystem::path& directory, std::filesystem::path fallback_directory);
 
   // Random, and the same for each start with this directory.
   const std::string& get_agent_id() const { return agent_id_; }
@@ -58,7 +64,8 @@ class StateStore {
   // Logs and skips a damaged file, so that it affects no other volume.
   std::vector<AttachmentRecord> load_records() const;
 
-  // Both are durable when they return.
+  // Both are durable when they return. After a failed save, load_records still has its
+  // has_handed_over, unless the fallback directory has failed too or the host has rebooted.
   void save_record(const AttachmentRecord& record) const;
   void remove_record(VolumeId volume_id) const;  // Also removes the pre-shared key.
 
@@ -70,10 +77,13 @@ class StateStore {
   void remove_pre_shared_key(VolumeId volume_id) const;
 
  private:
+  void set_handover_marker(VolumeId volume_id, bool is_present) const;
+  std::filesystem::path get_handover_marker_path(VolumeId volume_id) const;
   void remove_file(const std::filesystem::path& path) const;
   std::filesystem::path get_path(VolumeId volume_id, std::string_view extension) const;
 
   std::filesystem::path directory_;
+  std::filesystem::path fallback_directory_;
   reactor::FileDescriptor directory_descriptor_;  // Holds the lock.
   std::string agent_id_;
   std::string lock_id_;

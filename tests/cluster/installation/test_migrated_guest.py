@@ -137,14 +137,24 @@ def test_record_of_the_handover_precedes_the_first_write_of_the_destination(
     assert is_handover_recorded(cluster) or time.monotonic() - start_time >= save_timeout_seconds
 
 
-def test_handover_proceeds_if_its_record_cannot_be_saved(cluster, source, destination):
+def test_handover_proceeds_if_its_record_cannot_be_saved(
+        cluster, run_on_second_host, source, destination):
     record_path, = cluster.directory.glob("agent/state/*.attachment")
+    record_text = record_path.read_text()
     record_path.unlink()
     record_path.mkdir()
     source.start_migration(destination)
     source.finish_migration(destination)
     destination.write_block(2)
+    log_path = cluster.directory / "agent/log"
+    wait_until(lambda: "cannot update the record" in log_path.read_text(), "the save has failed")
+    cluster.run_dev("kill", "agent")
     record_path.rmdir()
+    record_path.write_text(record_text)
+    destination.kill_process()
+    run_on_second_host("volume", "detach", "disk")
+    cluster.run_dev("start", "agent")
+    wait_until(lambda: is_handover_recorded(cluster), "the next agent has recorded the handover")
 
 
 def test_resumed_source_continues_after_a_pause(cluster, run_on_second_host, source, destination):

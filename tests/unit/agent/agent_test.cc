@@ -31,6 +31,7 @@ class AgentTest : public testing::Test {
   }
 
   const std::filesystem::path directory_ = "/tmp/keel-agent-test-" + std::to_string(getpid());
+  const std::filesystem::path fallback_directory_ = get_fallback_directory(directory_);
   const AttachmentRecord record_{"../data é\"", VolumeId{~std::uint64_t{0}}, LeaseEpoch{7}, 512};
 };
 
@@ -57,10 +58,10 @@ TEST_F(AgentTest, CpusAndCoreCountExcludeEachOther) {
 }
 
 TEST_F(AgentTest, OnlyTheSameStateDirectoryProvesThatItsPreviousAgentHasExited) {
-  const std::string lock_id = StateStore(directory_ / "state").get_lock_id();
+  const std::string lock_id = StateStore(directory_ / "state", fallback_directory_).get_lock_id();
   std::filesystem::copy(directory_ / "state", directory_ / "copy");
-  EXPECT_EQ(StateStore(directory_ / "state").get_lock_id(), lock_id);
-  EXPECT_NE(StateStore(directory_ / "copy").get_lock_id(), lock_id);
+  EXPECT_EQ(StateStore(directory_ / "state", fallback_directory_).get_lock_id(), lock_id);
+  EXPECT_NE(StateStore(directory_ / "copy", fallback_directory_).get_lock_id(), lock_id);
 }
 
 TEST_F(AgentTest, UriEscapesThePath) {
@@ -70,28 +71,51 @@ TEST_F(AgentTest, UriEscapesThePath) {
 TEST_F(AgentTest, IdentityAndRecordsSurviveARestart) {
   std::string agent_id;
   {
-    const StateStore store(directory_);
+    const StateStore store(directory_, fallback_directory_);
     agent_id = store.get_agent_id();
     store.save_record(record_);
     store.save_record({"removed", VolumeId{2}, LeaseEpoch{1}, 512});
     store.remove_record(VolumeId{2});
   }
-  const StateStore store(directory_);
+  const StateStore store(directory_, fallback_directory_);
   EXPECT_EQ(store.get_agent_id(), agent_id);
   EXPECT_THAT(store.load_records(), ElementsAre(record_));
-  EXPECT_NE(StateStore(directory_ / "other").get_agent_id(), agent_id);
+  EXPECT_NE(StateStore(directory_ / "other", fallback_directory_).get_agent_id(), agent_id);
+}
+
+TEST_F(AgentTest, HandoverSurvivesARestartAlthoughItsSaveFailed) {
+  const StateStore store(directory_, fallback_directory_);
+  const std::filesystem::path path = directory_ / "ffffffffffffffff.attachment";
+  const auto fail_save = [&](bool has_handed_over) {
+    AttachmentRecord record = record_;
+    record.has_handed_over = has_handed_over;
+    rename(path, directory_ / "copy");
+    create_directory(path);  // No file can replace it.
+    EXPECT_THROW(store.save_record(record), Error);
+    remove(path);
+    rename(directory_ / "copy", path);
+    EXPECT_THAT(store.load_records(), ElementsAre(record));
+  };
+  store.save_record(record_);
+  for (const bool has_handed_over : {true, false, true}) fail_save(has_handed_over);
+  store.save_record(record_);
+  EXPECT_THAT(store.load_records(), ElementsAre(record_));
+  fail_save(true);
+  store.remove_record(record_.volume_id);
+  EXPECT_TRUE(is_empty(fallback_directory_));
 }
 
 TEST_F(AgentTest, DamagedRecordDoesNotHideTheOthers) {
-  const StateStore store(directory_);
+  const StateStore store(directory_, fallback_directory_);
   store.save_record(record_);
   std::ofstream(directory_ / "0000000000000002.attachment") << "{\"volume_name\":";
   EXPECT_THAT(store.load_records(), ElementsAre(record_));
 }
 
 TEST_F(AgentTest, SecondAgentCannotUseTheSameStateDirectory) {
-  const StateStore store(directory_);
-  EXPECT_THAT([&] { StateStore{directory_}; }, ThrowsMessage<Error>(HasSubstr("another agent")));
+  const StateStore store(directory_, fallback_directory_);
+  EXPECT_THAT([&] { StateStore(directory_, fallback_directory_); },
+              ThrowsMessage<Error>(HasSubstr("another agent")));
 }
 
 TEST_F(AgentTest, ClientNamesTheSocketOfAMissingAgent) {

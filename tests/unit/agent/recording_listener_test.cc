@@ -38,7 +38,7 @@ class RecordingListenerTest : public testing::Test, private io::SocketObserver {
   std::filesystem::path path_ = directory_.get_path() / "socket";
   reactor::Reactor reactor_;
   TimerQueue timers_;
-  ConnectedClients clients_{directory_.get_path()};
+  ConnectedClients clients_{directory_.get_path(), get_fallback_directory(directory_.get_path())};
   ClientRecorder recorder_{clients_};
   std::optional<RecordingListener> listener_{
       std::in_place, reactor_, timers_, recorder_, kVolumeId, reactor::open_unix_listener(path_)};
@@ -89,9 +89,10 @@ TEST(ConnectedClientsTest, ScanKeepsAClientThatWasAddedAfterItsStart) {
   const test::TemporaryDirectory directory{"/tmp"};
   const ConnectedClient client{kVolumeId, find_client_process(getppid()).value()};
   const auto list_saved_clients = [&] {
-    return ConnectedClients{directory.get_path()}.list_awaited_clients({.volume_id = kVolumeId});
+    return ConnectedClients{directory.get_path(), get_fallback_directory(directory.get_path())}
+        .list_awaited_clients({.volume_id = kVolumeId});
   };
-  ConnectedClients clients{directory.get_path()};
+  ConnectedClients clients{directory.get_path(), get_fallback_directory(directory.get_path())};
   clients.update_clients(
       [&] {
         clients.add_client(client);
@@ -106,7 +107,7 @@ TEST(ConnectedClientsTest, ScanKeepsAClientThatWasAddedAfterItsStart) {
 TEST(ConnectedClientsTest, ProcessOutsideTheNamespaceStaysAwaitedAfterAShortConnection) {
   const test::TemporaryDirectory directory{"/tmp"};
   const ConnectedClient client{kVolumeId, find_client_process(0).value()};
-  ConnectedClients clients{directory.get_path()};
+  ConnectedClients clients{directory.get_path(), get_fallback_directory(directory.get_path())};
   clients.add_awaited_client(client);
   clients.add_client(client);
   EXPECT_EQ(clients.list_awaited_clients({.volume_id = kVolumeId}).size(), 1);
@@ -115,9 +116,10 @@ TEST(ConnectedClientsTest, ProcessOutsideTheNamespaceStaysAwaitedAfterAShortConn
 TEST(ConnectedClientsTest, ProcessOutsideTheNamespaceStaysAwaitedAfterAScannedConnection) {
   const test::TemporaryDirectory directory{"/tmp"};
   const ConnectedClient client{kVolumeId, find_client_process(0).value()};
-  ConnectedClients{directory.get_path()}.add_client(client);
+  ConnectedClients{directory.get_path(), get_fallback_directory(directory.get_path())}.add_client(
+      client);
   for (int restart_count = 1; restart_count <= 2; ++restart_count) {
-    ConnectedClients clients{directory.get_path()};
+    ConnectedClients clients{directory.get_path(), get_fallback_directory(directory.get_path())};
     clients.add_client(client);
     clients.update_clients([&] { return ConnectedClients::ClientSet{client}; }, /*is_final=*/false);
     clients.update_clients([] { return ConnectedClients::ClientSet{}; }, /*is_final=*/true);
@@ -128,12 +130,13 @@ TEST(ConnectedClientsTest, ProcessOutsideTheNamespaceStaysAwaitedAfterAScannedCo
 TEST(ConnectedClientsTest, ProcessOutsideTheNamespaceIsNotAwaitedIfItDisconnectsBeforeARestart) {
   const test::TemporaryDirectory directory{"/tmp"};
   const ConnectedClient client{kVolumeId, find_client_process(0).value()};
-  ConnectedClients clients{directory.get_path()};
+  ConnectedClients clients{directory.get_path(), get_fallback_directory(directory.get_path())};
   clients.add_client(client);
   clients.update_clients([&] { return ConnectedClients::ClientSet{client}; }, /*is_final=*/false);
   EXPECT_TRUE(clients.list_awaited_clients({.volume_id = kVolumeId}).empty());
   clients.update_clients([] { return ConnectedClients::ClientSet{}; }, /*is_final=*/true);
-  const ConnectedClients restarted_clients{directory.get_path()};
+  const ConnectedClients restarted_clients{directory.get_path(),
+                                           get_fallback_directory(directory.get_path())};
   EXPECT_TRUE(restarted_clients.list_awaited_clients({.volume_id = kVolumeId}).empty());
 }
 
