@@ -12,7 +12,7 @@ namespace {
 
 [[noreturn]] void create_cipher_at_descriptor_limit() {
   reactor::Reactor reactor;
-  const std::unique_ptr<Engine> engine = create_engine(reactor, {.preallocated_bytes = 0});
+  create_engine(reactor, {.preallocated_bytes = 0});
   wire::VolumeKey key{};
   key.front() = decltype(key)::value_type{1};
   const rlimit limit{};
