@@ -55,8 +55,18 @@ p99 was 560 to 725 µs with a first version of the ceiling, against 510.
 Both open cases have an expected failure in `BurstTest`, and no order of service removes either.
 
 **Partial writes to one block** are a chain of a read and a write each. With 1, 2, 4 and 8 of them, the last takes 0.56, 1.0, 2.1
-and 4.2 ms on an idle cluster, so there is no queue to reorder, pace or charge. The remedy is for a partial write to take its
-block from the write ahead of it, as reads do. That changes the path of the data for speed, and was left out of this round of fixes.
+and 4.2 ms on an idle cluster, so there is no queue to reorder, pace or charge. An attempt let a partial write take its block from
+the write in flight ahead of it, without a read. These are the p99 in ms of one premium volume with about the load of `bench/isolation`, for three seeds:
+
+| Attempt | 70% reads | 30% reads | Eight writes to one block |
+|---|---|---|---|
+| None | 1.29 to 1.37 | 1.86 to 2.09 | 4.1 |
+| A partial write takes its block from the write ahead | 1.19 to 1.25 | 1.31 to 1.79 | Within the budget |
+| Reads also take theirs from a partial write | 1.12 to 1.19 | 1.13 to 1.57 | Within the budget |
+
+Both were undone. They pass the expected failure, but the mixed load still misses its budget. And they risk wrong data: if the
+write ahead is refused with `ENOSPC` and the later one is accepted, the refused bytes take effect. That follows from the code;
+3,000 simulator seeds with the first attempt did not hit it. A safe version must also withdraw the dependent writes from the holder's queue.
 
 **Forty volumes that burst together** give one core 2,560 requests. The time is proportional to their number: 2.6, 4.9, 12 and
 24 ms for 4, 8, 20 and 40 volumes, where each poll costs a whole step.
@@ -66,6 +76,24 @@ block from the write ahead of it, as reads do. That changes the path of the data
 | Pacing: a window of 2, 4 or 64 requests for each burst | 24.1 ms with each |
 | Admission that books bursts | Not built. A core would take 8 such volumes in this model, and about 20 on real CPUs, where the main job has 150 |
 | `busy` for what would miss the budget | Not built. It would refuse most of a load that is within the reservations |
+
+## The main job's databases
+
+A later measurement of `bench/main-job` gave 971 to 1,106 µs instead of 897 to 987. This is **open**. These volumes have no partial writes,
+so the cause is not that of `BurstTest`. No change to the request path between the two measurements explains it. The suspects were the wider
+startup window of reserved bulk requests, the larger window of small requests, and the check for slow links in each step of a holder.
+Three of those premium volumes on one simulated client core, with three seeds:
+
+| | At the earlier measurement | At the later one |
+|---|---|---|
+| p99 alone, 30% reads, µs | 749 to 793 | 752 to 781 |
+| The same beside two deep queues and an import | 761 to 814 | 770 to 804 |
+| Instructions of the client, replication and transport in one run alone, by Cachegrind | 194 million | 199 million |
+
+The storage cores' throughput fell by 12% in the same runs, although their instructions grew by 0.5%, and the host withheld 23 s of CPU time in the slowest
+run. So the likely cause is a slower host, for a load that has no margin. The two builds were not run alternately on quiet CPUs.
+`test_bursty_databases_keep_their_budget` is the expected failure. It has the premium volumes and two of the aggressors, on threads without
+CPUs of their own, so it also fails for that reason.
 
 ## Tests
 
