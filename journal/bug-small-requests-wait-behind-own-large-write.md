@@ -19,6 +19,18 @@ The budget itself is not confirmed on real processes: no idle CPUs were availabl
 **What remains.** Through NBD, the script has a p99 of 1.14 ms. A request's header follows the whole payload of an earlier write in the same stream, so no server can
 see it sooner; only a second connection or smaller writes avoid that. `LargeWriteTest` is the expected failure.
 
+**A failed attempt.** The server submitted every write in chunks as they arrived, as it does when memory is short. That passed the test, which then waited for any
+submission, but the read came even later, because each chunk waits for the one before. The attempt is undone, and the test now waits for the read. The table has the
+time from sending a 4 MiB write and a 4 KiB read to the read's reply: medians of 100 in two runs, with a Python client on an overloaded machine.
+
+| Server | Time |
+|---|---|
+| Keel | 4.6 and 5.0 ms |
+| Keel with writes in chunks | 29 and 32 ms |
+| One that discards the payload in a single `recv` | 2.5 to 2.8 ms, and never below 1.4 ms |
+
+So even a server that did nothing would miss the premium budget there.
+
 | Rejected | Why |
 |---|---|
 | Peeking beyond the payload | A Unix socket holds about 200 KiB, so the client has not yet sent the small request's header |

@@ -13,7 +13,8 @@ TEST_F(LargeWriteTest, SmallRequestDoesNotWaitForThePayloadOfALargeWrite) {
   const std::size_t start_offset = client.input_offset;
   write_request(client, CommandType::kWrite, 0, kVolumeBytes - kBlockBytes);
   write_request(client, CommandType::kRead, kVolumeBytes - kBlockBytes, kBlockBytes);
-  while (disk_.volume.submission_count == 0) ASSERT_TRUE(run_iteration());
+  // Only the read's reply is that large.
+  while (client.output.size() < kBlockBytes) ASSERT_TRUE(run_iteration());
   const std::size_t received_bytes = client.input_offset - start_offset;
   run_until_idle();
   test::expect_known_issue([&] { EXPECT_LT(received_bytes, kMebibyte); });
