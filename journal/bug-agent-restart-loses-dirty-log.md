@@ -25,7 +25,7 @@ No back end can complete that memory:
 | Make the migration fail | A disconnected back end has no part in it |
 
 **Fix.** The destination can notice. At a disconnection QEMU unmaps the used ring as written, so that page does migrate, and its `avail_event` is unused without
-`VIRTIO_RING_F_EVENT_IDX`. The first read under logging sets `MemoryState::kLogged` in every ring. A queue's stop, or the end of logging, clears it. A queue
+`VIRTIO_RING_F_EVENT_IDX`. Every ring that runs under logging gets `MemoryState::kLogged` there. A queue's stop, or the end of logging, clears it. A queue
 that finds the mark at its first start with an inflight file is on a destination whose memory can be incomplete. It serves no queue, and says why in the log and in
 `keel cluster status --wait-healthy`. It never asks for the lease, so the source's guest can resume without a loss. A bit in the ring's flags was rejected,
 because the specification allows only 0 and 1 there.
@@ -38,7 +38,8 @@ Without the mark, though, a restart of the agent just before the switch silently
 can know whether the disconnection preceded the migration, decides: `keel volume attach --allow-stale-memory` clears it and wakes the queues. The permission is in
 the attachment's record, so it survives a restart of the agent and ends at the detach.
 
-**Cost.** A guest whose memory is complete waits for the operator in that second case, and also if QEMU happened to send all its read buffers.
+**Cost.** A guest whose memory is complete waits for the operator in that second case, and also if it read nothing or QEMU happened to send all its read buffers.
+At first only a read set the mark, which [left a second disk running](bug-stale-memory-remedy-overwrites-second-disk.md).
 
 **What remains.** The destination's guest runs with the stale buffers until somebody ends it, and can send them over its network or to another disk. The mark is
 also lost if the guest's driver resets the device without a reboot. The agent then gets the same messages and the same empty rings as after a reboot, which must end the

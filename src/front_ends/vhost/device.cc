@@ -156,7 +156,7 @@ std::uint64_t Device::get_offered_features() const {
 void Device::set_features(std::uint64_t features) {
   features_ = features;
   memory_.set_logging((features & make_mask(VHOST_F_LOG_ALL)) != 0);
-  if (!memory_.is_logging()) std::ranges::for_each(queues_, clear_logged_state);
+  for (Queue& queue : queues_) update_logged_state(queue);
   // The migration began before this connection, and QEMU discards the log of one that ends.
   if (memory_.is_logging() && !has_started_queue_) memory_.start_marking_all_pages();
 }
@@ -243,12 +243,12 @@ Message Device::stop_queue(std::uint32_t index) {
   return make_message(MessageType::kGetQueueBase, vhost_vring_state{index, queue.base_index});
 }
 
-// Every ring gets the state, so that the destination serves none before it sees one.
-void Device::record_logged_read(const Ring& ring) {
-  if (ring.get_memory_state() == MemoryState::kLogged) return;
-  for (Queue& queue : queues_) {
-    if (queue.ring) queue.ring->set_memory_state(MemoryState::kLogged);
-  }
+// A ring without reads gets the state too, because the guest can write to it what it has read from
+// another ring or device.
+void Device::update_logged_state(Queue& queue) const {
+  if (!memory_.is_logging()) return clear_logged_state(queue);
+  if (queue.ring && queue.ring->get_memory_state() != MemoryState::kStale)
+    queue.ring->set_memory_state(MemoryState::kLogged);
 }
 
 // A source that reconnects keeps its inflight file, and its memory is complete. A destination's
@@ -265,7 +265,7 @@ void Device::record_queue_start(std::uint32_t index) {
 }
 
 void Device::check_memory_state(Queue& started_queue) {
-  if (!memory_.is_logging()) clear_logged_state(started_queue);
+  update_logged_state(started_queue);
   const auto is_stale = [](const Queue& queue) {
     return queue.ring && queue.ring->get_memory_state() == MemoryState::kStale;
   };
@@ -280,7 +280,8 @@ void Device::check_memory_state(Queue& started_queue) {
   if (std::exchange(has_logged_stale_memory_, true)) return;
   logging::log_error(
       "a guest migrated while its QEMU was disconnected from the source's agent, so its memory can "
-      "lack the data of reads, and its requests wait; end this QEMU and resume the source's, or "
+      "lack the data of reads, and its requests wait; end this QEMU and resume the source's (but "
+      "reset the guest if it has written to a disk without vhost-user-blk since), or "
       "attach again with --allow-stale-memory if the guest read nothing during this migration "
       "before that disconnection",
       {{"volume_id", context_.serial_number}});
@@ -293,6 +294,7 @@ void Device::clear_stale_state() {
     if (!queue.ring) continue;
     if (queue.ring->get_memory_state() == MemoryState::kStale)
       queue.ring->set_memory_state(MemoryState::kComplete);
+    update_logged_state(queue);
     queue.has_failed = false;
     queue.wake();
   }

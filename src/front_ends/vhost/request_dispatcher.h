@@ -33,12 +33,9 @@ class RequestDispatcher {
   static constexpr std::size_t kRequestCountMax = 1024;
 
   // Both must outlive the dispatcher. So must a queue that has requests in flight, and its ring.
-  // It calls `on_logged_read` before it completes a read whose buffers are in the dirty log.
-  RequestDispatcher(DeviceContext& context, const GuestMemory& memory,
-                    std::function<void(const Ring&)> on_logged_read)
+  RequestDispatcher(DeviceContext& context, const GuestMemory& memory)
       : context_(context),
         memory_(memory),
-        on_logged_read_(std::move(on_logged_read)),
         retry_timer_(context.request_slice),
         ciphertext_memory_(context.memory_budget, [this] { end_memory_wait(); }) {}
 
@@ -87,7 +84,6 @@ class RequestDispatcher {
 
   DeviceContext& context_;
   const GuestMemory& memory_;
-  std::function<void(const Ring&)> on_logged_read_;
   IntrusiveList<Queue> ready_queues_;
   ObjectPool<QueuedRequest> requests_;
   std::size_t request_count_ = 0;

@@ -22,7 +22,7 @@ static_assert(sizeof(InflightLog) == 1026);
 // sends the used ring again at the end of a connection, although it discards the dirty log.
 enum class MemoryState : std::uint16_t {
   kComplete = 0,
-  kLogged = 0x4b4c,  // Only the dirty log may show the buffers of some completed reads.
+  kLogged = 0x4b4c,  // Only a dirty log may show the buffers of some completed reads.
   kStale = 0x4b53,   // The memory may have migrated without that log.
 };
 

@@ -240,10 +240,26 @@ TEST_F(LostDirtyLogTest, DestinationServesAfterTheSourceHasStoppedItsQueues) {
   EXPECT_EQ(count_served_queues(), 2);
 }
 
-TEST_F(LostDirtyLogTest, DestinationServesIfOnlyWritesWereLogged) {
+// The guest may have read from another device, and could write that buffer to this one.
+TEST_F(LostDirtyLogTest, DeviceWithoutReadsWaitsToo) {
   complete_request(Operation::kWrite);
   start_destination();
-  EXPECT_EQ(count_served_queues(), 2);
+  EXPECT_EQ(count_served_queues(), 0);
+}
+
+TEST_F(LostDirtyLogTest, QueuesThatStartedDuringTheMigrationWaitToo) {
+  stop_queues();
+  start_queues();
+  start_destination();
+  EXPECT_EQ(count_served_queues(), 0);
+}
+
+TEST_F(LostDirtyLogTest, MigrationOfAWaitingGuestKeepsItsMark) {
+  start_destination();
+  set_logging(true);
+  stop_queues();
+  start_destination();
+  EXPECT_EQ(count_served_queues(), 0);
 }
 
 TEST_F(LostDirtyLogTest, CancelledMigrationDoesNotAffectTheNext) {
