@@ -18,6 +18,7 @@
 #include "control_plane/api/control_client.h"
 #include "control_plane/api/protocol_version.h"
 #include "control_plane/leases/lease_manager.h"
+#include "front_ends/library/pause_tracker.h"
 
 namespace keel {
 namespace {
@@ -132,6 +133,17 @@ struct IoContext::State {
     return has_work;
   }
 
+  // The start of the last run_once's work, which costs no reading of the clock.
+  TimePoint get_poll_time() const { return engine->get_core_scheduler().get_time(); }
+
+  // Polls until there is no work, for at most `catch_up_time`, and ends the program's call.
+  void finish_call(Duration catch_up_time) {
+    const TimePoint deadline = get_poll_time() + catch_up_time;
+    while (get_poll_time() < deadline && run_once(Duration::zero())) {
+    }
+    pause_tracker.end_call(get_poll_time());
+  }
+
   template <typename Condition>
   void poll_until(Condition is_true) {
     while (!is_true()) run_once(kConditionCheckInterval);
@@ -140,6 +152,7 @@ struct IoContext::State {
   Client::State& client;
   reactor::Reactor reactor;
   std::unique_ptr<client::Engine> engine;
+  library::PauseTracker pause_tracker;
   bool is_polling = false;
   bool is_woken = false;  // A wake() has arrived, and no wait() has returned since.
 };
@@ -304,15 +317,21 @@ void IoContext::detach_all(std::span<Volume> volumes, std::chrono::milliseconds 
 
 bool IoContext::poll() {
   state_->check_outside_completion();
-  return state_->run_once(Duration::zero());
+  const bool has_work = state_->run_once(Duration::zero());
+  const Duration catch_up_time = state_->pause_tracker.start_call(state_->get_poll_time());
+  state_->finish_call(has_work ? catch_up_time : Duration::zero());
+  return has_work;
 }
 
 bool IoContext::wait(std::chrono::nanoseconds timeout) {
   state_->check_outside_completion();
   Duration remaining = clamp_timeout(timeout);
-  const TimePoint deadline = BootClock::now() + remaining;
+  const TimePoint now = BootClock::now();
+  const TimePoint deadline = now + remaining;
+  const Duration catch_up_time = state_->pause_tracker.start_call(now);
   do {
     const bool has_work = state_->run_once(state_->is_woken ? Duration::zero() : remaining);
+    state_->finish_call(has_work ? catch_up_time : Duration::zero());
     if (std::exchange(state_->is_woken, false) || has_work) return true;
     remaining = deadline - BootClock::now();
   } while (remaining > Duration::zero());

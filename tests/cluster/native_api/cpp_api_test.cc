@@ -146,6 +146,34 @@ TEST_F(CppApiTest, DetachCompletesAcceptedRequestsAndRefusesLaterOnes) {
   EXPECT_EQ(refused.code, std::nullopt);
 }
 
+// Only a later step sends what a callback submits, so a call of one step always leaves work.
+TEST_F(CppApiTest, CallAfterAPauseLeavesNoWork) {
+  Volume volume = context_.attach("data");
+  const auto has_work_after_call = [&](const std::function<void()>& call) {
+    TextRequest first(Operation::kRead, "?");
+    TextRequest second(Operation::kRead, "?");
+    bool is_second_accepted = false;
+    first.callback = [&] { is_second_accepted = volume.submit(second).is_ok(); };
+    while (!volume.submit(first).is_ok()) context_.wait(1ms);
+    while (!first.code) {
+      std::this_thread::sleep_for(25ms);
+      call();
+    }
+    const bool has_work = context_.poll();
+    while (is_second_accepted && !second.code) context_.wait(1s);
+    return has_work || !is_second_accepted;
+  };
+  const std::vector<std::function<void()>> calls{[&] { context_.poll(); },
+                                                 [&] { context_.wait(1ms); }};
+  // A reply may arrive just after the call, or the thread may lose its CPU during it.
+  constexpr int kAttemptCountMax = 100;
+  for (const auto& call : calls) {
+    int attempt_count = 0;
+    while (attempt_count < kAttemptCountMax && has_work_after_call(call)) ++attempt_count;
+    EXPECT_LT(attempt_count, kAttemptCountMax);
+  }
+}
+
 TEST_F(CppApiTest, FailedBatchAttachReleasesItsOtherLeases) {
   std::vector<std::string> names = list_batch_names();
   names.emplace_back("missing");
