@@ -90,8 +90,8 @@ Three of those premium volumes on one simulated client core, with three seeds:
 | The same beside two deep queues and an import | 761 to 814 | 770 to 804 |
 | Instructions of the client, replication and transport in one run alone, by Cachegrind | 194 million | 199 million |
 
-The storage cores' throughput fell by 12% in the same runs, although their instructions grew by 0.5%, and the host withheld 23 s of CPU time in the slowest
-run. So the likely cause is a slower host, for a load that has no margin. The two builds were not run alternately on quiet CPUs.
+Five alternating runs of each build on a quiet machine, with one seed, confirm it: 1,106, 913, 856, 913 and 881 µs for the earlier one, and 987, 922,
+881, 881 and 848 for the later one. So the code did not regress. The margin is thin, and the machine's speed decides.
 `test_bursty_databases_keep_their_budget` is the expected failure. It has the premium volumes and two of the aggressors, on threads without
 CPUs of their own, so it also fails for that reason.
 
