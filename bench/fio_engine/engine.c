@@ -98,10 +98,15 @@ static enum fio_q_status submit_request(struct thread_data* thread, struct io_u*
                                 .data = unit->xfer_buf,
                                 .callback = record_completion,
                                 .user_data = unit};
-  const keel_code code = keel_submit(job->volume, &request).code;
-  if (code == KEEL_OK) return FIO_Q_QUEUED;
-  if (code == KEEL_BUSY) return FIO_Q_BUSY; /* fio retries after the next completion. */
-  unit->error = get_error_number(code);
+  const keel_status status = keel_submit(job->volume, &request);
+  if (status.code == KEEL_OK) return FIO_Q_QUEUED;
+  if (status.code == KEEL_BUSY) {
+    /* fio retries after the next completion. If `unit` is its only request, it retries at once and
+     * never polls, although a handover ends only in a poll. */
+    if (thread->cur_depth <= 1) keel_wait(job->context, status.retry_delay_us);
+    return FIO_Q_BUSY;
+  }
+  unit->error = get_error_number(status.code);
   return FIO_Q_COMPLETED;
 }
 
