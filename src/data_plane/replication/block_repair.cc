@@ -57,6 +57,14 @@ wire::PullRequest BlockRepair::make_pull_request(const MemberLink& target,
                                                   source_id, scope)};
 }
 
+bool BlockRepair::is_waiting_for_origin() const {
+  const wire::Capability& capability = group_.get_grant().capability;
+  if (capability.is_read_only == 0 || group_.get_pair().is_clean()) return false;
+  const MemberLink& link = group_.get_link(group_.get_pair().excluded_slot);
+  return !is_permanently_unavailable(link) &&
+         link.get_known_settled_through() < capability.origin.sequence;
+}
+
 bool BlockRepair::has_corrupt_member() const {
   for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
     const MemberLink& link = group_.get_link(slot);

@@ -27,6 +27,9 @@ class BlockRepair {
   // Whether a round has started after `round` and has asked every member that still exists. A
   // block that is still corrupt then is lost.
   bool is_exhausted(RoundNumber round) const { return last_exhaustive_round_ > to_integer(round); }
+  // Whether the stripe is read-only, and its excluded replica has yet to receive the snapshot. Such
+  // a replica answers a repair with no block, although its parent may have an intact copy.
+  bool is_waiting_for_origin() const;
 
   // Returns the body of a kSync or kRepair with which `target` pulls from `source_slot`.
   wire::PullRequest make_pull_request(const MemberLink& target, std::uint32_t source_slot) const;

@@ -52,6 +52,10 @@ class MemberLink final : private transport::ChannelObserver {
   wire::MemberProgress get_progress(Sequence settled_through) const;
   // The member has confirmed a durable promise to this holder.
   bool has_promised() const { return confirmed_.promised_view_id != ViewId{}; }
+  // The member's settled_through is at least this.
+  Sequence get_known_settled_through() const {
+    return std::max(opened_settled_through_, confirmed_settled_through_);
+  }
   bool is_reclaiming() const { return (reply_flags & wire::kFlagReclaiming) != 0; }
   bool has_space_for(const Extent& extent) const;
   // Sets is_lost if the member had writes at its last open that one of `absences` has left out.

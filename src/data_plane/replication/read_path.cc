@@ -196,6 +196,7 @@ void ReadPath::handle_corruption(StripeOperation& operation, const MemberLink& l
     return queued_.push_front(operation);
   }
   operation.corrupt_slot_mask_ = 0;
+  if (repair_.is_waiting_for_origin()) operation.repair_round_.reset();
   const BlockRepair::RoundNumber round =
       operation.repair_round_.value_or(repair_.get_round_number());
   if (repair_.is_exhausted(round)) {

@@ -101,6 +101,24 @@ TEST_F(SnapshotScheduleTest, ReadOfALostSnapshotBlockFailsOnceTheSilentReplicaIs
   EXPECT_EQ((*outcome)->code, StatusCode::kCorrupt);
 }
 
+// A has the only intact copy of X, but cannot give it to the reader before it has the snapshot.
+TEST_F(SnapshotScheduleTest, ReadOfACorruptSnapshotBlockWaitsForTheStaleReplica) {
+  write(first_, kY);
+  cluster_.run_for(5s);
+  cluster_.set_node_state(a_, api::NodeState::kMaintenance);
+  wait_until([&] { return get_stripe().excluded_slot == 0 && get_stripe().is_available; });
+  request_snapshot();
+  wait_for_snapshot();
+  cluster_.run_for(5s);
+  corrupt_data_blocks(b_);
+  const PendingOutcome outcome = start_request(attach_snapshot(), Operation::kRead, kX);
+  cluster_.run_for(30s);
+  cluster_.set_node_state(a_, api::NodeState::kActive);
+  const RequestOutcome result = wait_for_outcome(outcome);
+  EXPECT_EQ(result.code, StatusCode::kOk);
+  EXPECT_EQ(result.content_id, x1_);
+}
+
 TEST_F(SnapshotScheduleTest, DegradedSnapshotIsClonedOnlyAfterTheRejoin) {
   isolate(b_);
   request_snapshot();
