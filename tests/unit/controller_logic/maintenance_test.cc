@@ -80,6 +80,19 @@ TEST_F(MaintenanceTest, FailingDeviceIsReportedAndDrainedAndCountsAsNoCopy) {
   }
 }
 
+// The other replica's drain would copy from the failing device.
+TEST_F(MaintenanceTest, FailingDeviceIsDrainedBeforeTheOtherReplica) {
+  set_node_state(get_slot_node(0), api::NodeState::kDraining);
+  run_planner();
+  ASSERT_TRUE(get_stripe().is_replacing(0));
+  nodes[get_slot_node(1)].stores[0].has_failing_device = true;
+  for (int pass = 0; pass < 3; ++pass) {
+    advance_time(1s);
+    run_planner();
+  }
+  EXPECT_TRUE(get_stripe().is_replacing(1));
+}
+
 TEST_F(MaintenanceTest, OnlyOneOfTwoConcurrentRequestsCommits) {
   const auto plan = [&](std::uint32_t slot) {
     return plan_node_state(get_context(), nodes[get_slot_node(slot)].node_name, kMaintenance);

@@ -55,12 +55,16 @@ bool is_destination_obsolete(const Context& context, const StripeRecord& stripe,
 }
 
 // Orders the replacements of one stripe. A holder replaces no other member until an excluded
-// replica has rejoined, which it may never do, so only a loss goes before that replica.
-using Priority = std::pair<bool, Urgency>;
+// replica has rejoined, which it may never do, so only a loss goes before that replica. The last
+// element puts a replica on a failing device before other drains, which would copy from it.
+using Priority = std::tuple<bool, Urgency, bool>;
 
-Priority get_priority(const StripeRecord& stripe, std::uint32_t slot, Urgency urgency) {
+Priority get_priority(const Context& context, const StripeRecord& stripe, std::uint32_t slot,
+                      Urgency urgency) {
   return {urgency == Urgency::kLoss || (urgency != Urgency::kNone && stripe.is_excluding(slot)),
-          urgency};
+          urgency,
+          urgency == Urgency::kDrain && slot != wire::kWitnessSlot &&
+              context.state.get_store(stripe.members[slot].store_id).has_failing_device()};
 }
 
 // Returns the slot of the member that most urgently needs a replacement, and can have one.
@@ -75,7 +79,7 @@ std::optional<std::uint32_t> choose_slot(const Context& context, const StripeRec
         find_conflicting_member(context.state, stripe, slot) != nullptr) {
       continue;
     }
-    const Priority priority = get_priority(stripe, slot, urgency);
+    const Priority priority = get_priority(context, stripe, slot, urgency);
     if (priority > best_priority && urgency <= urgency_max && can_replace(context, stripe, slot)) {
       best_slot = slot;
       best_priority = priority;
@@ -100,8 +104,11 @@ bool is_candidate_obsolete(const Context& context, const VolumeRecord& volume,
   const std::optional<std::uint32_t> slot = choose_slot(context, stripe);
   // The move of a pending increase keeps its booking, which may leave a drain no target.
   if (volume.interim_allocation) urgency = std::max(urgency, Urgency::kDrain);
-  return slot && get_priority(stripe, *slot, get_member_urgency(context, stripe.members[*slot])) >
-                     get_priority(stripe, replaced_slot, urgency);
+  Priority priority = get_priority(context, stripe, replaced_slot, urgency);
+  // A candidate whose urgency was raised above yields to no drain.
+  std::get<2>(priority) |= urgency != get_member_urgency(context, replaced);
+  return slot && get_priority(context, stripe, *slot,
+                              get_member_urgency(context, stripe.members[*slot])) > priority;
 }
 
 void add_candidate(const Context& context, StripeRecord& stripe, std::uint32_t slot,
