@@ -1,4 +1,6 @@
 #include "control_plane/controller/logic/volumes/volume_update.h"
+#include "control_plane/controller/logic/volumes/rollback.h"
+#include "control_plane/controller/logic/volumes/snapshots.h"
 
 #include "unit/controller_logic/planner_fixture.h"
 
@@ -198,6 +200,30 @@ TEST_F(VolumeUpdateTest, ReturnToTheOldValuesCancelsTheMoves) {
   EXPECT_FALSE(update_volume({.reservation_iops = 1000}).is_update_pending);
   EXPECT_THAT(state.get_unsettled_volume_ids(), testing::IsEmpty());
   EXPECT_EQ(get_status().reservable_iops, reservable_iops);
+}
+
+TEST_F(VolumeUpdateTest, RollbackKeepsAnIncreasePending) {
+  create_crowded_volume();
+  const wire::Lease lease = attach_volume();
+  execute_plan([](const Context& context) {
+    return plan_snapshot_creation(context, {"a", "first", "snapshot"}, 0);
+  });
+  const SnapshotId snapshot_id = state.get_volume("a").last_snapshot_id;
+  wire::LeaseReport report = make_clean_report(lease, 1);
+  report.stripes[0].snapshot = {snapshot_id, {}, Sequence{1}, 1, 1};
+  send_report(report);
+  report = make_clean_report(lease, 2);
+  report.is_releasable = true;
+  detach_volume(report);
+  ASSERT_TRUE(update_volume({.reservation_iops = 100'000}).is_update_pending);
+
+  execute_plan([&](const Context& context) {
+    return plan_rollback(context, {lease.volume_id, lease.volume_id, snapshot_id, "rollback"});
+  });
+  EXPECT_TRUE(get_info().is_update_pending);
+  EXPECT_EQ(get_info().qos.reservation_iops, 1000);
+  repair_until([&] { return get_info().qos.reservation_iops == 100'000; });
+  expect_bookings_within_capacity();
 }
 
 TEST_F(VolumeUpdateTest, GrowthMovesReplicasOffFullStores) {

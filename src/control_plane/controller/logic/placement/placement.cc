@@ -617,7 +617,8 @@ bool Placer::has_free_bytes(const Target& target, const Demand& demand,
 
 bool Placer::exceeds_iops(const Target& target) const {
   return target.get_booking().get_iops() >
-         std::max(target.store->booking.get_iops(), get_bookable_iops(context_, *target.store));
+         std::max(allows_existing_excess_ ? target.store->booking.get_iops() : 0,
+                  get_bookable_iops(context_, *target.store));
 }
 
 bool Placer::exceeds_bytes(const Target& target) const {

@@ -41,6 +41,9 @@ class Placer {
   // stores are filling up. If the stores lack the IOPS, the clone starts without its
   // reservation and moves. Throws like place_volume.
   void place_clone(VolumeRecord& clone);
+  // Afterwards a store's IOPS count as exceeded even if the transaction does not raise them. The
+  // stores of a volume with a pending increase are already booked with that increase.
+  void disallow_existing_excess() { allows_existing_excess_ = false; }
 
   // Throws like place_volume unless the stores admit the snapshot that `volume` adds to `previous`.
   void admit_snapshot(const VolumeRecord& previous, const VolumeRecord& volume);
@@ -173,6 +176,7 @@ class Placer {
   std::vector<Target*> drawn_targets_;
   std::size_t next_index_ = 0;
   std::string_view missing_capacity_;
+  bool allows_existing_excess_ = true;
 };
 
 }  // namespace keel::controller

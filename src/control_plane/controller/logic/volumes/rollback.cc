@@ -84,7 +84,13 @@ Transaction plan_rollback(const Context& context, const api::RollbackRequest& re
   // The predecessor's space counts also if it is deleted, because nodes free it only later.
   Placer placer(context);
   placer.refit_volume(volume, predecessor);
+  const std::uint64_t granted_iops = volume.get_granted_allocation().reservation_iops;
+  const bool is_increase_pending = granted_iops < volume.qos.reservation_iops;
+  if (is_increase_pending) placer.disallow_existing_excess();
   placer.place_clone(successor);
+  // The successor starts on the stores that have served granted_iops.
+  if (is_increase_pending && successor.interim_allocation && snapshot.volume_id == volume.volume_id)
+    successor.interim_allocation->reservation_iops = granted_iops;
 
   // ClusterState needs the predecessor's new key first, as for a rename.
   Transaction transaction;
