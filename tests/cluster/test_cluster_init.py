@@ -124,6 +124,34 @@ def test_prometheus_accepts_the_written_files_and_their_edits_stay(tmp_path, ini
     assert rules_path.read_text() == "groups: []\n"
 
 
+@pytest.mark.parametrize("role, host, file_name",
+                         [("storage", 14, "node.token"), ("compute", 22, "host.token")])
+def test_withdrawn_token_is_not_reused(deployment, role, host, file_name):
+    tokens_path = deployment.directory / "tokens.toml"
+    token_path = deployment.get_path(host, file_name)
+    deployment.hosts[role].append(host)
+    deployment.write_files()
+    old_tokens, old_token = tokens_path.read_text(), token_path.read_text()
+    deployment.hosts[role].remove(host)
+    deployment.write_files()
+    files = deployment.read_files()
+
+    deployment.hosts[role].append(host)
+    result = deployment.write_files(expected_exit_code=1)
+    assert f"{file_name} has a withdrawn token" in result.stderr
+    assert deployment.read_files() == files
+
+    # The error names two remedies: the earlier tokens.toml, and a new token.
+    reduced_tokens = tokens_path.read_text()
+    tokens_path.write_text(old_tokens)
+    deployment.write_files()
+    assert token_path.read_text() == old_token
+    tokens_path.write_text(reduced_tokens)
+    token_path.unlink()
+    deployment.write_files()
+    assert hashlib.sha256(old_token.strip().encode()).hexdigest() not in tokens_path.read_text()
+
+
 def test_deleted_metrics_token_is_replaced_in_every_daemon(tmp_path, initialize_directory):
     initialize_directory()
     old_token = (tmp_path / "metrics.token").read_text()

@@ -53,6 +53,17 @@ void check_former_control_machines(const fs::path& root, const AddressList& mach
   }
 }
 
+// A removed machine may have kept its token. A new token instead would lock out a running machine
+// that one run has omitted by mistake, so the operator decides.
+void check_machine_tokens(const fs::path& root, const AddressList& machines) {
+  std::vector<fs::path> token_files;
+  for (const Machine& machine : machines.storage)
+    token_files.push_back(root / machine.name / kNodeTokenFileName);
+  for (const Machine& machine : machines.compute)
+    token_files.push_back(root / machine.name / kHostTokenFileName);
+  Credentials::check_not_withdrawn(root, token_files);
+}
+
 void write_credentials(const ClusterFilesOptions& options, const AddressList& machines,
                        ClusterFilesResult& result) {
   const fs::path& root = options.output_directory;
@@ -157,6 +168,7 @@ ClusterFilesResult write_cluster_files(const ClusterFilesOptions& options) {
   if (options.adds_cluster_key || options.renews_certificates) Credentials::check_existing(root);
   const AddressList machines = load_address_list(options.address_list);
   check_former_control_machines(root, machines);
+  check_machine_tokens(root, machines);
 
   const fs::path applied_path = root / kAppliedSettingsFileName;
   Settings previous_settings;

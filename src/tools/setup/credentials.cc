@@ -4,10 +4,12 @@
 #include <toml++/toml.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 #include <sstream>
 
 #include "common/config/files.h"
 #include "common/config/table.h"
+#include "control_plane/api/token_hash.h"
 #include "control_plane/security/certificates.h"
 #include "keel/status.h"
 
@@ -41,6 +43,26 @@ void Credentials::check_existing(const fs::path& directory) {
         fmt::format(
             "{} has no {}; name the output directory of this cluster's first `keel cluster init`",
             fs::absolute(directory).string(), file_name));
+  }
+}
+
+void Credentials::check_not_withdrawn(const fs::path& directory,
+                                      const std::vector<fs::path>& token_files) {
+  const fs::path tokens_path = directory / kTokensFileName;
+  if (!fs::exists(tokens_path)) return;
+  std::set<security::Sha256> hashes;
+  const config::Table root = config::Table::load_file(tokens_path);
+  for (const config::Table& token : root.get_tables("token"))
+    hashes.insert(api::read_token_hash(token, "sha256"));
+  for (const fs::path& path : token_files) {
+    if (!fs::exists(path) ||
+        hashes.contains(security::compute_sha256(config::read_secret_file(path))))
+      continue;
+    throw Error(StatusCode::kConflict,
+                fmt::format("{0} has a withdrawn token, which {1} lacks; delete {0} to generate a "
+                            "new one, or, if the machine was omitted by mistake, copy {2} back "
+                            "from a control machine that still has the token",
+                            path.native(), tokens_path.native(), kTokensFileName));
   }
 }
 

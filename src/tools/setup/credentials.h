@@ -29,6 +29,11 @@ class Credentials {
   // Throws Error unless an earlier construction has generated them in `directory`.
   static void check_existing(const std::filesystem::path& directory);
 
+  // Throws Error with kConflict if one of `token_files` exists, but the tokens file in `directory`
+  // no longer has its token.
+  static void check_not_withdrawn(const std::filesystem::path& directory,
+                                  const std::vector<std::filesystem::path>& token_files);
+
   // Writes a new certificate and its key to `output_directory`.
   void issue_certificate(const std::string& address, const std::filesystem::path& output_directory,
                          const std::string& host_name = "") const;
