@@ -3,6 +3,7 @@
 import os
 from concurrent.futures import ThreadPoolExecutor
 
+from api_client import create_token
 from harness import KEEL_BINARY, run_command, wait_until
 
 
@@ -46,6 +47,21 @@ def test_program_exits_with_an_attached_volume(shared_cluster):
         shared_cluster.create_volume(mode, "1MiB")
         run_program(shared_cluster, "test_bin/native_api_exit", mode, mode)
         assert ("holder" in shared_cluster.query_json("volume", "show", mode)) == is_attached
+
+
+def test_program_belongs_to_the_host_of_its_token(shared_cluster):
+    host_name = "192.0.2.21"
+    shared_cluster.create_volume("hosted", "1MiB", host=host_name)
+    host = create_token(shared_cluster, "hosted", host=host_name)
+    run_program(host, "test_bin/native_api_exit", "hosted", "abandon")
+
+    volumes = shared_cluster.query_json("host", "show", host_name)
+    assert [volume["name"] for volume in volumes] == ["hosted"]
+    assert "is attached on host" in shared_cluster.run_keel(
+        "volume", "unassign", "hosted", host_name, expected_exit_code=1).stderr
+    shared_cluster.run_keel("host", "release", host_name)
+    shared_cluster.run_keel("volume", "unassign", "hosted", host_name)
+    shared_cluster.run_keel("volume", "delete", "hosted")
 
 
 def test_examples_print_the_cause_of_a_failed_attach(shared_cluster):

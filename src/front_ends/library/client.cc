@@ -8,6 +8,7 @@
 #include <atomic>
 #include <boost/asio/ip/host_name.hpp>
 #include <future>
+#include <mutex>
 #include <random>
 #include <utility>
 
@@ -55,15 +56,44 @@ client::VolumeOptions to_volume_options(const AttachOptions& options) {
           .bounds_latency = true};
 }
 
+// Controllers take the part after "@" for the host, which assignments name as its token does.
+std::string format_holder(const api::TokenInfo& token) {
+  const std::string system_name = boost::asio::ip::host_name();
+  // The containers of one host may have the same process identifiers.
+  std::string holder =
+      fmt::format("pid-{}.{}@{}", getpid(), system_name, token.host_name.value_or(""));
+  if (token.host_name && token.host_name != system_name && holder.size() <= api::kNameBytesMax)
+    return holder;
+  return fmt::format("pid-{}@{}", getpid(), token.host_name.value_or(system_name));
+}
+
+// The name under which a client holds its leases. Thread-safe.
+class HolderName {
+ public:
+  // Asks a controller until one call has succeeded. Throws Error.
+  std::string resolve_name(api::ControlClient& control_client) {
+    std::unique_lock lock(mutex_);
+    if (!name_.empty()) return name_;
+    lock.unlock();
+    std::string name = format_holder(control_client.get_own_token());
+    lock.lock();
+    return name_ = std::move(name);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::string name_;
+};
+
 // Acquires the leases of several volumes on threads of its own, and stops at the first error.
 class LeaseAcquisition {
  public:
-  LeaseAcquisition(api::ControlClient& control_client, std::span<const std::string> names,
-                   bool is_forced)
+  LeaseAcquisition(api::ControlClient& control_client, HolderName& holder_name,
+                   std::span<const std::string> names, bool is_forced)
       : leases_(names.size()) {
-    const std::string holder = fmt::format("pid-{}@{}", getpid(), boost::asio::ip::host_name());
-    const auto acquire_leases = [=, this, &control_client] {
+    const auto acquire_leases = [=, this, &control_client, &holder_name] {
       try {
+        const std::string holder = holder_name.resolve_name(control_client);
         for (std::size_t index = next_index_++; index < names.size(); index = next_index_++) {
           leases_[index] = control_client.attach_volume(
               {.volume_name = names[index], .holder = holder, .is_forced = is_forced});
@@ -105,6 +135,7 @@ struct Client::State {
 
   Duration ping_timeout;
   api::ControlClient control_client;
+  HolderName holder_name;
   leases::LeaseManager lease_manager{control_client};
 };
 
@@ -282,7 +313,8 @@ std::vector<Volume> IoContext::attach_all(std::span<const std::string> names,
                                           const AttachOptions& options) {
   state_->check_outside_completion();
   const client::VolumeOptions volume_options = to_volume_options(options);
-  LeaseAcquisition acquisition(state_->client.control_client, names, options.is_forced);
+  LeaseAcquisition acquisition(state_->client.control_client, state_->client.holder_name, names,
+                               options.is_forced);
   state_->poll_until([&] { return acquisition.is_finished(); });
 
   std::vector<Volume> volumes;
