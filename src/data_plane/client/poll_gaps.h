@@ -25,7 +25,15 @@ class PollGaps {
     return total_ - std::max(arrival_total, earlier_totals_.front());
   }
 
+  // Adds to `gap_time` what a program on a timer may spend in the ticks between those gaps. A chain
+  // of overlapping requests takes many ticks without any queue.
+  static Duration add_tick_time(Duration gap_time) {
+    return gap_time + std::min(gap_time / 4, kTickTimeMax);
+  }
+
  private:
+  // Bounds the backlog of a chain that grows faster than it completes.
+  static constexpr Duration kTickTimeMax = 100ms;
   // A shard that works off a queue replies more often than this, and each reply ends a wait.
   static constexpr Duration kShortGapMax = 2ms;
   static constexpr std::size_t kDelayGapCountMax = 4;

@@ -504,7 +504,7 @@ void RequestPipeline::update_backlog_limit(const PendingRequest& completed) {
   const Duration queue_time = estimate_queue_time(oldest, media_time_) - failover_time;
   standing_queue_.record_completion(
       request_count_, oldest.arrival_time,
-      std::max(queue_time - unpolled_time,
+      std::max(queue_time - PollGaps::add_tick_time(unpolled_time),
                std::min<Duration>(queue_time, oldest.times.shard_queue + network_queue_time)),
       now);
 }

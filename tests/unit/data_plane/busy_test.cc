@@ -200,6 +200,25 @@ TEST(BusyTest, VolumeWithinItsReservationIsSparedIfItsProgramPollsRarely) {
   client.wait_for_requests();
 }
 
+// The eight records of a block take two ticks each, in which the program polls for 14 ms in all.
+TEST(BusyTest, AppendsWithinTheReservationAreSparedIfTheProgramPollsOnATimer) {
+  TestCluster cluster;
+  cluster.network.set_options({.latency = {500us, 500us, 0}});
+  TestClient client{
+      cluster, TestCluster::make_lease(3, {.reservation_iops = 8000}), {.bounds_latency = true}};
+  client.run(Operation::kWrite, 0, 3 * kChunkBytes, 1);
+  for (std::uint64_t index = 0; index < 100 * 32; ++index) {
+    ASSERT_TRUE(client.submit(Operation::kWrite, index * 512, 512).is_ok()) << index;
+    client.get_process().set_paused(false);
+    cluster.loop.run_for(28us);
+    if (index % 32 != 31) continue;
+    client.get_process().set_paused(true);
+    cluster.loop.run_for(10ms);
+  }
+  client.get_process().set_paused(false);
+  client.wait_for_requests();
+}
+
 // The link carries less than a third of the load, and the shards have no queue.
 TEST(BusyTest, QueueInTheNetworkIsRefusedIfTheProgramPollsRarely) {
   TestCluster cluster;
