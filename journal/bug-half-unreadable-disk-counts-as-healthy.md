@@ -20,4 +20,7 @@ maintenance that depends on it.
 **Cost.** The mark stays until the store is opened again, because a drained disk has no reads that could show its recovery. So a partial outage of over 30 s
 drains a sound disk until its node restarts. A restart also clears the mark of a bad disk, until reads or the scrubber have met enough errors again.
 
-**Tests.** `FailingDeviceTest`, and `MaintenanceTest.FailingDeviceIsReportedAndDrainedAndCountsAsNoCopy`.
+**Tests.** `FailingDeviceTest`, `DeviceHealthTest`, and `MaintenanceTest.FailingDeviceIsReportedAndDrainedAndCountsAsNoCopy`.
+
+The detector was later broken in seven ways. `FailingDeviceTest` failed for four: no call, counting repeated errors of one block, no minimum count, and no minimum time.
+It passed without the reset after 300 s, without the bound on one gap, and with a report that a later error clears. `DeviceHealthTest` was added, and fails for those three.
