@@ -261,7 +261,7 @@ void Member::apply_write(RecordType type, const StoredWrite& write, Sequence lay
     target.merged_through = std::max(target.merged_through, write.extent.sequence);
     target.update_page_demand();
     if (type != RecordType::kRepair) return;
-    target.has_repairs = true;
+    has_new_repair_ = target.has_repairs = true;
     if (layer != kLiveLayer) layers_.select_layer(get_successor(layer)).has_repairs = true;
   }
 }
@@ -383,6 +383,7 @@ void Member::take_image() {
   image_checkpoint_count_ = context_.checkpoint_count;
   layers_.join_checkpoint(image_.layers, image_.deleted_layers);
   image_.has_new_drop = get_dropped_through() > image_.dropped_through;
+  image_.has_new_repair = std::exchange(has_new_repair_, false);
   image_.dropped_through = get_dropped_through();
   image_.encoding.clear();
   const MemberHeader header{encode_member_record(record_), state_, tail_.size()};

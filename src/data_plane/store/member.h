@@ -25,7 +25,8 @@ class Member final : public MemberStore {
     std::vector<LayerList::FrozenLayer> layers;  // None if the member is deleted.
     std::vector<std::unique_ptr<Layer>> deleted_layers;
     Sequence dropped_through{};
-    bool has_new_drop = false;  // The trees may hold versions up to dropped_through.
+    bool has_new_drop = false;    // The trees may hold versions up to dropped_through.
+    bool has_new_repair = false;  // The frozen deltas may hold a repair.
   };
 
   Member(MemberContext& context, BucketFlags& bucket_flags, const MemberRecord& record);
@@ -127,6 +128,7 @@ class Member final : public MemberStore {
 
   LayerList layers_;
   std::uint64_t dirtied_page_count_ = 0;
+  bool has_new_repair_ = false;  // Since the last image.
   // Of the tail and the staged writes: see Layer::set_open_paths.
   std::uint64_t open_path_count_ = 0;
   Key open_key_max_ = 0;

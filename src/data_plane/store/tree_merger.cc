@@ -1,6 +1,7 @@
 #include "data_plane/store/tree_merger.h"
 
 #include <algorithm>
+#include <bitset>
 #include <cstring>
 #include <numeric>
 
@@ -39,17 +40,27 @@ Task TreeMerger::merge_member(Bucket& bucket, std::size_t member_index) {
     co_await merge_layer(*layer, kSequenceMax);
   }
   image_->deleted_layers.clear();
+  if (image_->has_new_repair) {
+    // A repair also proceeds from the newest layer to the oldest.
+    const Layer* newer_layer = nullptr;
+    for (auto frozen = image_->layers.rbegin(); frozen != image_->layers.rend(); ++frozen) {
+      co_await merge_layer(*frozen->layer, image_->dropped_through, newer_layer);
+      newer_layer = frozen->layer;
+    }
+    co_return;
+  }
   for (const LayerList::FrozenLayer& frozen : image_->layers) {
     co_await merge_layer(*frozen.layer, image_->dropped_through);
   }
 }
 
-Task TreeMerger::merge_layer(Layer& layer, Sequence dropped_through) {
+Task TreeMerger::merge_layer(Layer& layer, Sequence dropped_through, const Layer* newer_layer) {
   // A base in another member is a replica's, like its fork, so neither drops anything.
   if (Layer* const base = layer.get_base()) co_await merge_layer(*base, image_->dropped_through);
   layer.join_checkpoint();
   Delta& delta = layer.get_frozen_delta();
   layer_ = &layer;
+  newer_layer_ = newer_layer;
   delta_ = &delta;
   dropped_through_ = dropped_through;
   added_block_count_ = 0;
@@ -186,7 +197,9 @@ Task TreeMerger::merge_page(Subtree& subtree, Key first_key) {
   if (!was_exclusive) old_page = {};
 
   Duration cost = kPageCost;
-  if (subtree.level == kLeafLevel) {
+  if (subtree.level == kLeafLevel && newer_layer_ != nullptr) {
+    co_await merge_repaired_leaf(get_page<LeafPage>(page), first_key);
+  } else if (subtree.level == kLeafLevel) {
     cost += merge_leaf(get_page<LeafPage>(page), first_key);
   } else {
     co_await merge_children(get_page<InteriorPage>(page), subtree.level - 1, first_key);
@@ -253,6 +266,31 @@ Duration TreeMerger::merge_leaf(LeafPage& page, Key first_key) {
     }
   }
   return item_count * kItemCost;
+}
+
+// Like merge_leaf. A repair gives each layer that shared a lost page its own copy of each block,
+// with the page's sequence. This frees the copies that equal the version in newer_layer_'s tree.
+Task TreeMerger::merge_repaired_leaf(LeafPage& page, Key first_key) {
+  std::bitset<kLeafEntryCount> was_lost;
+  for (unsigned index = 0; index < kLeafEntryCount; ++index)
+    was_lost[index] = page.entries[index].is_lost();
+  const Duration cost = merge_leaf(page, first_key);
+
+  TreeCursor cursor(store_.cache, newer_layer_->get_root(), volume_id_);
+  for (unsigned index = 0; index < kLeafEntryCount; ++index) {
+    MapEntry& entry = page.entries[index];
+    if (!was_lost[index] || !entry.has_address()) continue;
+    std::optional<Run> run;
+    while (cursor.is_waiting() || !(run = cursor.find_run(first_key + index, Sequence{})))
+      co_await store_.runner.wait();
+    const MapEntry& newer = run->version.entry;
+    if (newer.has_address() && newer.sequence == entry.sequence &&
+        newer.pointer.checksum == entry.pointer.checksum) {
+      add_reference(newer);
+      release_block(std::exchange(entry, newer));
+    }
+  }
+  co_await store_.runner.charge(cost + (kLeafEntryCount + 2 * was_lost.count()) * kItemCost);
 }
 
 // The page's references are unknown, so the blocks below it stay allocated.

@@ -24,7 +24,8 @@ class TreeMerger {
  private:
   friend class TreeImporter;  // It changes trees with the same steps.
 
-  Task merge_layer(Layer& layer, Sequence dropped_through);
+  // `newer_layer` must be merged already. See merge_repaired_leaf.
+  Task merge_layer(Layer& layer, Sequence dropped_through, const Layer* newer_layer = nullptr);
   void set_root(Subtree root);
   Task raise_root(Subtree& root, unsigned level);
 
@@ -42,6 +43,7 @@ class TreeMerger {
   Task merge_page(Subtree& subtree, Key first_key);
   Task merge_children(InteriorPage& page, unsigned child_level, Key first_key);
   Duration merge_leaf(LeafPage& page, Key first_key);
+  Task merge_repaired_leaf(LeafPage& page, Key first_key);
   void discard_corrupt_page(Subtree& subtree, Key first_key);
   bool unshare_page(const Subtree& subtree, const Buffer& page);
   void replace_block(MapEntry& entry, const MapEntry& replacement);
@@ -70,6 +72,7 @@ class TreeMerger {
   Member::Image* image_ = nullptr;
   // Of the layer that is being merged.
   Layer* layer_ = nullptr;
+  const Layer* newer_layer_ = nullptr;
   const Delta* delta_ = nullptr;
   Sequence dropped_through_{};
   std::uint64_t added_block_count_ = 0;
