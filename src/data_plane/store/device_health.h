@@ -17,7 +17,7 @@ class DeviceHealth {
   // Stays true, because a device without members has no reads that could show a recovery.
   bool is_failing() const { return block_count_ >= kBlockCountMin && failed_time_ >= timeout_; }
 
-  // Call it for the first failed read of a block, if a superblock was readable.
+  // Call it for the first failed read of a block, unless the device fails all reads.
   void record_unreadable_block(TimePoint now) {
     if (is_failing()) return;
     const Duration gap = now - std::exchange(last_time_, now);

@@ -28,6 +28,9 @@ class ReadErrors {
     return entry.failed_time < timeout_;
   }
 
+  // Records a failed read whose probes failed too, although other reads succeed.
+  void record_failed_probe(TimePoint now) { health_.record_unreadable_block(now); }
+
   // Records a successful read or write of `block_count` blocks from `address`.
   void record_success(Address address, std::uint32_t block_count) {
     for (std::uint32_t index = 0; index < block_count && !entries_.empty(); ++index) {

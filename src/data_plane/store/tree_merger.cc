@@ -14,6 +14,8 @@ namespace {
 constexpr std::size_t kRemovalBatchSize = 16;
 constexpr Sequence kSequenceMax{UINT64_MAX};
 constexpr Duration kPageRetryInterval = 250ms;
+// A shorter read outage does not justify reading all leaves of a checkpoint twice.
+constexpr unsigned kRetryCountBeforeSearch = 4;
 
 // Fills `page` with the children of a subtree that has no page.
 void expand_subtree(const Subtree& subtree, const Buffer& page) {
@@ -141,6 +143,7 @@ bool TreeMerger::can_omit_trims(const Subtree& subtree, Key first_key, Key end_k
 
 Task TreeMerger::wait_for_page(BlockPointer pointer, VolumeId volume_id, PageCache::Pin& page,
                                std::optional<Key> prefetch_key) {
+  unsigned retry_count = 0;
   while (true) {
     // This task is the checkpoint, which has not changed store_.superblock yet.
     if (store_.io_queue.has_outage_timed_out()) co_await rewrite_superblocks(store_);
@@ -156,8 +159,12 @@ Task TreeMerger::wait_for_page(BlockPointer pointer, VolumeId volume_id, PageCac
     const TimePoint retry_time = store_.io_queue.get_time() + kPageRetryInterval;
     while (store_.io_queue.get_time() < retry_time) co_await store_.runner.wait_until(retry_time);
     page = store_.cache.load_map_page(pointer, volume_id);
-    if (prefetch_key)
-      co_await prefetcher_.load_leaves(*layer_, *prefetch_key, *bucket_, member_index_);
+    if (!prefetch_key || ++retry_count < kRetryCountBeforeSearch) continue;
+    if (retry_count == kRetryCountBeforeSearch) {
+      co_await prefetcher_.find_unreadable_leaves(*layer_, *prefetch_key, volume_id_);
+    } else {
+      co_await prefetcher_.retry_unreadable_leaves();
+    }
   }
   if (std::exchange(store_.page_retry_start, kNever) != kNever && !page.is_loaded())
     has_found_bad_sector_ = true;

@@ -36,8 +36,9 @@ class TreeMerger {
   // it.
   Task copy_page(Subtree& subtree, Key first_key, PageCache::Pin& old_page, Buffer& page,
                  bool& was_exclusive);
-  // Waits until `page` has loaded, or has failed for a reason that is not temporary. Each retry
-  // also reads the leaves from `prefetch_key` on, so that their timeouts run concurrently.
+  // Waits until `page` has loaded, or has failed for a reason that is not temporary. With
+  // `prefetch_key`, it also retries the checkpoint's unreadable leaves from that key of layer_ on,
+  // so that their timeouts run concurrently.
   Task wait_for_page(BlockPointer pointer, VolumeId volume_id, PageCache::Pin& page,
                      std::optional<Key> prefetch_key = std::nullopt);
   Task merge_page(Subtree& subtree, Key first_key);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <bit>
+
 #include "data_plane/store/format.h"
 #include "simulation/world/map_pages.h"
 #include "unit/store/store_driver.h"
@@ -70,6 +72,56 @@ TEST_F(UnreadablePagesTest, CheckpointWaitsForSeveralBadSectorsAtOnce) {
   EXPECT_LT(driver_.get_time() - start_time, 2 * driver_.get_options().read_error_timeout);
   EXPECT_EQ(count_lost_blocks(), kMemberCount);
 }
+
+// The parameter is the number of members, of which a bucket holds 32.
+class ScatteredBadSectorsTest : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(ScatteredBadSectorsTest, CheckpointWaitsForAllAtOnce) {
+  constexpr std::uint64_t kLeafCount = 1000;
+  const std::uint64_t member_count = std::max<std::uint64_t>(GetParam(), 1);
+  StoreDriver driver({64 * kMebibyte, 64 * kMebibyte}, {.new_store_id = StoreId{77}});
+  driver.wait_until_open();
+  for (std::uint64_t member_id = 1; member_id <= member_count; ++member_id)
+    driver.create_member(member_id);
+  const auto get_member = [&](std::uint64_t leaf) -> MemberStore& {
+    return driver.get_member(leaf % member_count + 1);
+  };
+  const auto get_first_block = [&](std::uint64_t leaf) {
+    return leaf / member_count * kLeafEntryCount;
+  };
+  const auto write_to_leaves = [&](std::uint64_t sequence) {
+    for (std::uint64_t leaf = 0; leaf < kLeafCount; ++leaf) {
+      const Extent extent = make_data_extent(sequence, get_first_block(leaf) + sequence);
+      ASSERT_TRUE(get_member(leaf).merge(driver.make_write(extent)));
+    }
+    driver.commit();
+  };
+  write_to_leaves(1);
+  driver.run_until_idle();
+  const std::vector<std::uint64_t> pages = simulation::list_map_pages(driver.get_image());
+  ASSERT_EQ(driver.reopen(), StoreStatus::kReady);
+  std::uint64_t bad_leaf_count = 0;
+  for (std::size_t index = 0; index < pages.size(); index += 150) {
+    std::array<std::byte, kBlockBytes> page;
+    ASSERT_TRUE(driver.get_image().read_block(pages[index], page));
+    if (std::bit_cast<LeafPage>(page).entries[0].has_address()) continue;  // An interior page.
+    driver.get_image().mark_unreadable(pages[index]);
+    ++bad_leaf_count;
+  }
+  ASSERT_GE(bad_leaf_count, 4);
+
+  write_to_leaves(2);
+  const TimePoint start_time = driver.get_time();
+  driver.run_until_idle();
+  EXPECT_LT((driver.get_time() - start_time) / 1s, 40);
+  std::uint64_t lost_count = 0;
+  for (std::uint64_t leaf = 0; leaf < kLeafCount; ++leaf)
+    lost_count +=
+        driver.read_block(get_member(leaf), get_first_block(leaf) + 1).state == BlockState::kLost;
+  EXPECT_EQ(lost_count, bad_leaf_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(, ScatteredBadSectorsTest, testing::Values(1, 250));
 
 // One map page and both superblocks are bad sectors, so no probe shows that the device is readable.
 class UnreadableSuperblocksTest : public UnreadablePagesTest {
@@ -250,6 +302,25 @@ TEST_F(FailingDeviceTest, ManyUnreadableBlocksOverALongTimeAreReportedWithoutALo
   fail_reads(kBlockCount, 4s);
   EXPECT_TRUE(driver_.get_store().has_failing_device());
   EXPECT_EQ(driver_.read_block(driver_.get_member(1), 0).state, BlockState::kData);
+}
+
+TEST_F(FailingDeviceTest, UnreadableSuperblocksDoNotHideTheErrors) {
+  const TimePoint end_time = driver_.get_time() + 4s;
+  for (std::uint64_t index = 0; driver_.get_time() < end_time; index = (index + 1) % kBlockCount) {
+    const bool is_readable = index % 2 == 0;
+    driver_.get_device().set_options({.readable_bytes = is_readable ? UINT64_MAX : 0});
+    ASSERT_EQ(driver_.read_block(driver_.get_member(1), index).state == BlockState::kData,
+              is_readable);
+  }
+  EXPECT_TRUE(driver_.get_store().has_failing_device());
+}
+
+TEST_F(FailingDeviceTest, OutageOfAllReadsIsNotReported) {
+  driver_.get_device().set_options({.readable_bytes = 0});
+  const TimePoint end_time = driver_.get_time() + 4s;
+  for (std::uint64_t index = 0; driver_.get_time() < end_time; index = (index + 1) % kBlockCount)
+    ASSERT_NE(driver_.read_block(driver_.get_member(1), index).state, BlockState::kData);
+  EXPECT_FALSE(driver_.get_store().has_failing_device());
 }
 
 TEST_F(FailingDeviceTest, ShortOutageIsNotReported) {
