@@ -170,7 +170,8 @@ TEST_P(MapRepairSpaceTest, RepairOfARootPageUsesNoFurtherSpace) {
   client.run(Operation::kWrite, 900 * kMiB, kBlockBytes, 2);
   ASSERT_TRUE(cluster.loop.run_until(std::not_fn(is_reported), 60s));
   cluster.loop.run_for(40s);
-  const std::uint64_t added_block_count = initial_block_count - get_free_block_count();
+  const std::uint64_t added_block_count =
+      initial_block_count - std::min(initial_block_count, get_free_block_count());
   EXPECT_LE(added_block_count, (kSizeBytes + kMiB) / kBlockBytes) << "layers must share the copy";
   test::expect_known_issue([&] { EXPECT_LE(added_block_count, kMiB / kBlockBytes); });
 }
