@@ -78,7 +78,8 @@ class ScatteredBadSectorsTest : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(ScatteredBadSectorsTest, CheckpointWaitsForAllAtOnce) {
   constexpr std::uint64_t kLeafCount = 1000;
-  const std::uint64_t member_count = std::max<std::uint64_t>(GetParam(), 1);
+  const std::uint64_t member_count = GetParam();
+  if (member_count == 0) FAIL() << "member_count must be positive";
   StoreDriver driver({64 * kMebibyte, 64 * kMebibyte}, {.new_store_id = StoreId{77}});
   driver.wait_until_open();
   for (std::uint64_t member_id = 1; member_id <= member_count; ++member_id)
