@@ -417,7 +417,7 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
   close_attachment(lease.volume_id);
   close_predecessors(lease);
   std::shared_ptr<Attachment> attachment =
-      export_lease(lease, std::move(booking), is_continued && previous->has_handed_over());
+      export_lease(lease, std::move(booking), is_continued ? previous.get() : nullptr);
   admit_former_clients(lease, options.protocol);
   for (const VolumeId deleted_id : recorded_ids) {
     if (deleted_id == lease.volume_id) continue;
@@ -529,12 +529,15 @@ bool AttachmentManager::has_current_lease(const Attachment& attachment) const {
 
 std::shared_ptr<Attachment> AttachmentManager::export_lease(const wire::Lease& lease,
                                                             CoreBooking booking,
-                                                            bool has_handed_over) {
+                                                            const Attachment* continued) {
   const VolumeName volume_name{lease.volume_name, lease.tenant};
   AttachmentRecord record = make_record(volume_name, lease, booking->get_protocol(), state_store_);
   record.core_index = booking->get_core_index();
   record.core_count = cores_.size();
-  record.has_handed_over = has_handed_over;
+  if (continued != nullptr) {
+    record.has_handed_over = continued->has_handed_over();
+    record.allows_stale_memory = continued->get_record().allows_stale_memory;
+  }
   std::shared_ptr<Attachment> attachment;
   try {
     state_store_.save_record(record);

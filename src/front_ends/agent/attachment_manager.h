@@ -76,8 +76,9 @@ class AttachmentManager {
   void close_predecessors(const wire::Lease& lease);
   void allow_stale_memory(Attachment& attachment);
   bool has_current_lease(const Attachment& attachment) const;
+  // `continued` is the standby that a forced attach replaces, or null.
   std::shared_ptr<Attachment> export_lease(const wire::Lease& lease, CoreBooking booking,
-                                           bool has_handed_over);
+                                           const Attachment* continued);
   std::shared_ptr<Attachment> add_attachment(const AttachmentRecord& record, CoreBooking booking);
   void remove_attachment(const Attachment& attachment);
   // Closes any attachment of the volume, whose lease must have ended, and keeps its files.

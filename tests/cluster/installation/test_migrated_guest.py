@@ -296,6 +296,16 @@ def test_permission_for_stale_memory_lasts_through_a_restart_until_the_detach(cl
     assert not is_permission_recorded()
 
 
+def test_permission_for_stale_memory_outlasts_a_forced_attach_of_the_standby(
+        cluster, run_on_second_host):
+    cluster.create_volume("disk", "4MiB")
+    run_on_second_host("volume", "attach", "disk", "--vhost")
+    cluster.attach_volume("disk", "--vhost", "--standby", "--allow-stale-memory")
+    cluster.attach_volume("disk", "--vhost", "--force")
+    record_path, = cluster.directory.glob("agent/state/*.attachment")
+    assert json.loads(record_path.read_text())["allows_stale_memory"]
+
+
 @pytest.mark.xfail(reason="QEMU discards the dirty log of a connection that ends",
                    raises=StaleBufferError, strict=False)
 def test_read_reaches_the_destination_without_a_reconnection(cluster, source, destination):
