@@ -52,3 +52,33 @@ def test_image_of_a_whole_node_is_refused(start_cluster, tmp_path, restarts_all_
     operator.wait_for_restore_status(unreported_node_count=0)
     cluster.run_keel("cluster", "finish-restore", "--without-offline-shards")
     operator.disks["data"].verify_volume()
+
+
+def test_disk_of_another_cluster_is_refused(start_cluster, tmp_path):
+    other_cluster = start_cluster(tmp_path / "other", nodes=3)
+    other_cluster.run_dev("kill", "node-0")
+    cluster = start_cluster(nodes=3)
+    operator = Operator(cluster, tmp_path / "backup")
+    operator.create_disk("data")
+    operator.run_controller("backup")
+    store_id = cluster.query_json("node", "show", "node-0")["stores"][0]["heartbeat"]["store_id"]
+    wait_until(lambda: read_kept_generation(cluster, "node-0", store_id), "the node has its file")
+
+    operator.lose_database()
+    cluster.run_dev("kill", "node-0")
+    store_path = cluster.get_store_path("node-0")
+    original_path = store_path.rename(store_path.with_suffix(".original"))
+    store_path.symlink_to(other_cluster.get_store_path("node-0"))
+    operator.run_restore()
+    for name in "node-0", "controller-0":
+        cluster.run_dev("start", name)
+    wait_until(lambda: "another cluster's" in (cluster.directory / "node-0/log").read_text(),
+               "the node is refused")
+
+    cluster.run_dev("kill", "node-0")
+    original_path.replace(store_path)
+    cluster.run_dev("start", "node-0")
+    operator.wait_for_restore_status(unreported_node_count=0, claimed_volume_count=1)
+    status = cluster.query_json("cluster", "finish-restore")
+    assert status["restore"]["orphan_member_count"] == 0
+    operator.disks["data"].verify_volume()

@@ -488,9 +488,50 @@ TEST_F(RestoreTest, StoreOfAnotherClusterIsRefusedAfterTheRestore) {
   EXPECT_ERROR(send_heartbeat(4), kConflict, "did not issue");
 }
 
-// It equals a store that is newer than the backup, if the nodes that knew that one have restarted.
 TEST_F(RestoreTest, StoreOfAnotherClusterIsRefusedDuringTheRestore) {
   keep_recorded_generations();
+  restore_backup();
+  advance_time(1s);
+  nodes[4].stores.push_back(test::make_heartbeat(5).stores[0]);
+  nodes[4].stores[1].reconciled_revision = Revision{500};
+  EXPECT_ERROR(send_heartbeat(4), kConflict, "another cluster's");
+  // The other cluster's generations name the store, but have another signature.
+  nodes[4].recorded_generations = {{{nodes[4].stores[1].store_id, 1}}};
+  EXPECT_ERROR(send_heartbeat(4), kConflict, "another cluster's");
+  // A newly formatted store belongs to no cluster.
+  nodes[4].stores[1].reconciled_revision = {};
+  EXPECT_TRUE(send_heartbeat(4).stores.at(1).needs_inventory);
+}
+
+TEST_F(RestoreTest, StoreThatOnlyRecordedGenerationsNameIsAcceptedDuringTheRestore) {
+  keep_recorded_generations();
+  const auto earlier_generations = nodes[4].recorded_generations;
+  nodes[4].stores.push_back(test::make_heartbeat(5).stores[0]);
+  send_heartbeat(4);
+  keep_recorded_generations();
+  nodes[4].stores[1].reconciled_revision = Revision{500};
+  restore_backup();
+  EXPECT_TRUE(send_heartbeat(4).stores.at(1).needs_inventory);
+
+  nodes[4].recorded_generations = earlier_generations;
+  restore_backup();
+  EXPECT_ERROR(send_heartbeat(4), kConflict, "another cluster's");
+  send_heartbeat(3);
+  EXPECT_TRUE(send_heartbeat(4).stores.at(1).needs_inventory);
+}
+
+TEST_F(RestoreTest, RemovedNodeKeepsItsOwnGenerations) {
+  const StoreId store_id = get_stripe().members[0].store_id;
+  const std::size_t node_index = get_node_index(store_id);
+  silent_nodes = {node_index};
+  advance_time(policy.node_timeout);
+  set_node_state(node_index, api::NodeState::kRemoved);
+  EXPECT_EQ(send_heartbeat(node_index).recorded_generations.value().stores.at(0).store_id,
+            store_id);
+}
+
+// It equals a store that is newer than the backup, in a cluster of an earlier release.
+TEST_F(RestoreTest, StoreOfAnotherClusterIsRefusedOnANodeWithoutRecordedGenerations) {
   restore_backup();
   advance_time(1s);
   nodes[4].stores.push_back(test::make_heartbeat(5).stores[0]);

@@ -106,7 +106,8 @@ bool has_recorded_endpoint(const NodeRecord& node, const Heartbeat& heartbeat) {
 // Accepting a foreign store would send it a list without its members, and so delete its data. The
 // bound is the revision of the node's record, which a refused node does not raise. The revision of
 // a database that was rolled back would catch up by itself.
-void check_store_ownership(const ClusterState& state, const Heartbeat& heartbeat) {
+void check_store_ownership(const Context& context, const Heartbeat& heartbeat) {
+  const ClusterState& state = context.state;
   const NodeEntry* const node = state.find_node(heartbeat.node_name);
   for (const StoreHeartbeat& store : heartbeat.stores) {
     const StoreEntry* entry = find_reported_store(state, store.store_id);
@@ -115,6 +116,14 @@ void check_store_ownership(const ClusterState& state, const Heartbeat& heartbeat
       refuse_node(heartbeat.node_name,
                   fmt::format("{}, which belongs to node \"{}\"; use that name or empty the device",
                               subject, entry->node_name));
+    }
+    if (state.is_restoring() && store.reconciled_revision != Revision{} &&
+        is_foreign_store(context, heartbeat, store.store_id)) {
+      refuse_node(heartbeat.node_name,
+                  fmt::format("{}, which neither the backup nor any node's recorded generations "
+                              "name; remove the disk if it is another cluster's, or else stop the "
+                              "node and delete node-*.generations in its state_directory",
+                              subject));
     }
     // A store that is newer than the backup is accepted, because all its members are kept.
     // After the restore, only a known node may bring one, such as on a disk that was not mounted.
@@ -449,7 +458,7 @@ void check_drain(const ClusterState& state, const NodeRecord& node) {
 Transaction plan_heartbeat(const Context& context, const Heartbeat& heartbeat) {
   const ClusterState& state = context.state;
   validate_heartbeat(heartbeat);
-  check_store_ownership(state, heartbeat);
+  check_store_ownership(context, heartbeat);
   if (is_recorded(state, heartbeat)) return {};
   if (Transaction writes = plan_recorded_generations(context, heartbeat); !writes.empty())
     return writes;

@@ -69,7 +69,8 @@ std::optional<api::RecordedGenerations> select_recorded_generations(const Contex
   auto entry = first_entry;
   do {
     const NodeRecord& node = entry->second.record;
-    if (node.state != api::NodeState::kRemoved) {
+    // is_foreign_store requires that a node has its own, even if it is removed.
+    if (node.state != api::NodeState::kRemoved || entry == first_entry) {
       std::ranges::copy(list_store_generations(node), std::back_inserter(generations));
       ++node_count;
     }
@@ -113,6 +114,13 @@ bool is_unreported_store(const ClusterState& state, StoreId store_id) {
     return std::ranges::count(entry.second.record.unreported_stores, store_id,
                               &StoreGeneration::store_id) > 0;
   });
+}
+
+bool is_foreign_store(const Context& context, const api::Heartbeat& heartbeat, StoreId store_id) {
+  return heartbeat.recorded_generations && context.state.find_store(store_id) == nullptr &&
+         !is_unreported_store(context.state, store_id) &&
+         std::ranges::count(get_returned_generations(context, heartbeat), store_id,
+                            &StoreGeneration::store_id) == 0;
 }
 
 }  // namespace keel::controller
