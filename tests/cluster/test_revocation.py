@@ -1,6 +1,7 @@
-"""A revocation holds at a controller whose cache lags behind etcd."""
+"""Revocations at several controllers, whose caches may lag behind etcd."""
 
 import contextlib
+import hashlib
 import socket
 import threading
 import tomllib
@@ -84,3 +85,26 @@ def test_revoked_token_commits_nothing_at_a_lagging_controller(start_cluster, ex
         "post", "/v1/leases/attach", {"volume_name": "data", "holder": "former"}, 1)
     assert status != 200
     assert "holder" not in cluster.query_json("volume", "show", "data")
+
+
+def test_one_of_two_admins_that_revoke_each_other_remains(start_cluster):
+    cluster = start_cluster(controllers=2)
+    pairs = [[create_token(cluster, f"admin-{pair_index}-{index}", role="admin")
+              for index in range(2)] for pair_index in range(4)]
+
+    def revoke_each_other(pair):
+        barrier = threading.Barrier(2)
+
+        def revoke_other(index):
+            body = {"sha256": hashlib.sha256(pair[1 - index].token.encode()).hexdigest()}
+            return pair[index].call_api("post", "/v1/tokens/revoke", body, index, barrier)[0]
+
+        with ThreadPoolExecutor(2) as executor:
+            return list(executor.map(revoke_other, range(2)))
+
+    for pair in pairs:
+        statuses = revoke_each_other(pair)
+        is_valid = [client.call_api("get", "/v1/token")[0] == 200 for client in pair]
+        assert any(is_valid), statuses
+        assert not any(status == 200 and is_valid[1 - index]
+                       for index, status in enumerate(statuses))

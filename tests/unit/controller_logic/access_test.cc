@@ -92,6 +92,16 @@ TEST_F(AccessTest, DeletedTenantGetsNoPlannedVolumeOrToken) {
   EXPECT_ERROR(plan_token_creation(get_context(), {}, token), kNotFound, "tenant \"acme\"");
 }
 
+// The caller's token is checked when a revocation is planned, so the second must be planned again.
+TEST_F(AccessTest, ConcurrentRevocationsConflict) {
+  const api::TokenInfo first{"first", {1}, {api::Role::kAdmin}};
+  const api::TokenInfo second{"second", {2}, {api::Role::kAdmin}};
+  const ConfiguredTokens configured{{first.sha256, first}, {second.sha256, second}};
+  const Transaction revocation = plan_token_revocation(get_context(), configured, first.sha256);
+  ASSERT_TRUE(commit_transaction(plan_token_revocation(get_context(), configured, second.sha256)));
+  EXPECT_FALSE(commit_transaction(revocation));
+}
+
 TEST_F(AccessTest, TenantTokenHasItsTenantAndNoOtherRole) {
   api::TokenInfo invalid_token = token;
   invalid_token.roles.push_back(api::Role::kHost);

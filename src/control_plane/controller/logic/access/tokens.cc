@@ -71,7 +71,9 @@ Transaction plan_token_revocation(const Context& context, const ConfiguredTokens
   const api::TokenInfo* token = find_token(context.state, configured, sha256);
   if (token == nullptr)
     throw Error(StatusCode::kNotFound, "no token has this sha256; see `keel token list`");
-  return {make_token_write(context.state, {.info = *token, .is_revoked = true})};
+  // The admission record orders it with a revocation of the caller's own token.
+  return {make_token_write(context.state, {.info = *token, .is_revoked = true}),
+          context.state.make_admission_write()};
 }
 
 }  // namespace keel::controller
