@@ -51,12 +51,37 @@ An image is still accepted if all three nodes are gone or rolled back, because n
 
 **Tests.** `RestoreTest.DiskImage*`, `RestoreTest.RecordedGenerations*` and `test_restore_disk_image.py`.
 
+## A change of the last heartbeat interval was not noticed
+
+**Symptom.** The control machines were lost just after a rollback had returned. No node had its revision yet, so a restore
+with older logs undid it, and `finish-restore` accepted that.
+
+**Fix.** A rollback, a resize, a revocation, a release, an unassignment and a key rotation return only once the records of
+nodes in two failure domains have the revision. Two are needed because a restore tolerates the loss of one. While fewer
+have it, a heartbeat's reply asks the node to write its file and to send the same heartbeat again. The controller records
+only the revision of that repetition. The records carry it to whichever controller has the request.
+
+Nodes that are down are not awaited. After 2 s the request succeeds anyway, with a warning in the controller's log.
+
+| Option | Result |
+|---|---|
+| Wait for the next ordinary heartbeat | Adds a whole interval to each request |
+| An early heartbeat with a new number | Its stores would count as repeating their reports, or have a few milliseconds of demand |
+| Let every node repeat | Doubles the heartbeats of 400 nodes for as long as volumes are attached. About 16 nodes an interval do |
+| Answer `unavailable` after the timeout | With a long `heartbeat_interval` or stalled nodes, a committed revocation would never succeed |
+| Wait in every request | Each attach and handover would take a part of an interval, although claims and members show those to a restore |
+
+**Cost.** Those requests wait for the second node's next heartbeat: by calculation, half an interval on average with three
+nodes, and an eighth with 400. Any change causes a few more heartbeats.
+
+**Tests.** `test_stored_effects.py` and `StoredEffectsTest`.
+
 ## What remains, and why
 
-- A change in the last heartbeat interval before the loss has reached no node. If its log is lost too, nothing that
-  survives depends on it. Only confirming each change after a node has stored it would close that, and a revocation
-  would then need a running node, and each attach would wait for a heartbeat. The expected failure is
-  `RestoreTest.LogThatLacksAChangeOfTheLastHeartbeatIntervalIsReported`.
+- The other changes do not wait: drains, rates, assignments, attaches and detaches. Their loss costs no data, and gives
+  nobody access. The expected failure is `RestoreTest.LogThatLacksAChangeOfTheLastHeartbeatIntervalIsReported`.
+- A change that no node can store within 2 s is confirmed nevertheless, because a revocation must work without nodes. So
+  is a retry at a controller that has started after the commit.
 - Earlier releases logged requests, and no new code changes those files. A rollback's line lacks the members that it
   chose, and a release's line has only a host's name, without the volumes and epochs that it ended.
 

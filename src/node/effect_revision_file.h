@@ -13,9 +13,13 @@ class EffectRevisionFile {
   // A file that cannot be read counts as missing.
   explicit EffectRevisionFile(const NodeConfig& node);
 
-  std::optional<Revision> get_revision() const { return revision_; }
+  Revision get_revision() const { return revision_.value_or(Revision{}); }
   // Call it with every reply, because it also starts a write that had to wait for the previous one.
   void update_revision(std::optional<Revision> revision);
+  // Returns whether the write of get_revision() has ended after at most `timeout`.
+  bool wait_for_write(Duration timeout) const {
+    return revision_ == written_revision_ && file_.wait_for_write(timeout);
+  }
 
  private:
   StateFile file_;

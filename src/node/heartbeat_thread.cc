@@ -98,8 +98,11 @@ bool HeartbeatThread::exchange_heartbeat() {
     for (ShardThread& shard : shards_) shard.apply_reply(reply);
     effect_revision_file_.update_revision(reply.effect_revision);
     generation_file_.update_generations(reply.recorded_generations, BootClock::now());
-    const std::scoped_lock lock(report_mutex_);
-    node_report_.heartbeat_time = BootClock::now();
+    {
+      const std::scoped_lock lock(report_mutex_);
+      node_report_.heartbeat_time = BootClock::now();
+    }
+    if (reply.needs_repetition.value_or(false)) repeat_heartbeat();
   } catch (const Error& error) {
     generation_file_.update_generations(std::nullopt, BootClock::now());
     if (heartbeat_.allocations) allocation_filter_.clear_sent_allocations();
@@ -114,6 +117,16 @@ bool HeartbeatThread::exchange_heartbeat() {
   logging::log_info("the controller accepts heartbeats again");
   last_error_.clear();
   return true;
+}
+
+void HeartbeatThread::repeat_heartbeat() try {
+  if (!effect_revision_file_.wait_for_write(interval_ / 10)) return;
+  api::Heartbeat repetition = heartbeat_;
+  repetition.effect_revision = effect_revision_file_.get_revision();
+  repetition.allocations.reset();
+  client_.send_heartbeat(repetition);
+} catch (const Error&) {
+  // The next heartbeat has the revision too, and logs a failure that lasts.
 }
 
 }  // namespace keel::node

@@ -39,6 +39,8 @@ class HeartbeatThread {
   bool collect_reports();
   // Returns whether the heartbeat is the first to succeed after a failure.
   bool exchange_heartbeat();
+  // See HeartbeatReply::needs_repetition.
+  void repeat_heartbeat();
 
   Duration interval_;
   std::deque<ShardThread>& shards_;

@@ -37,13 +37,16 @@ StateFile::StateFile(const std::optional<std::filesystem::path>& directory,
 }
 
 bool StateFile::start_write(std::string contents) {
-  if (write_result_.valid() && write_result_.wait_for(0s) != std::future_status::ready)
-    return false;
+  if (!wait_for_write(0s)) return false;
   if (path_.empty()) return true;
   const bool logs_failure = !write_result_.valid() || write_result_.get();
   write_result_ =
       std::async(std::launch::async, write_file, path_, std::move(contents), logs_failure);
   return true;
+}
+
+bool StateFile::wait_for_write(Duration timeout) const {
+  return !write_result_.valid() || write_result_.wait_for(timeout) == std::future_status::ready;
 }
 
 }  // namespace keel::node

@@ -21,6 +21,8 @@ class StateFile {
   // first of consecutive failures. Returns false, and does nothing, while the previous write is in
   // progress.
   bool start_write(std::string contents);
+  // Returns whether no write is in progress after at most `timeout`.
+  bool wait_for_write(Duration timeout) const;
 
  private:
   std::filesystem::path path_;

@@ -116,7 +116,8 @@ struct Heartbeat {
   std::optional<std::vector<MemberAllocation>> allocations{};
   // Whether a controller may have accepted a store of the node. Absent means false.
   std::optional<bool> has_had_store{};
-  // The last effect_revision in a reply, also to an earlier process.
+  // The last effect_revision in a reply, also to an earlier process, or zero. No request waits for
+  // a node that omits it.
   std::optional<Revision> effect_revision{};
   // The last recorded_generations in a reply, also to an earlier process. Absent if the previous
   // heartbeat has got them.
@@ -155,6 +156,9 @@ struct HeartbeatReply {
   // Those of the stores of this node and two others. The node keeps them for a restore, whose
   // backup and logs have older ones. Absent during a restore, and if etcd may have been emptied.
   std::optional<RecordedGenerations> recorded_generations{};
+  // A request may wait until nodes have stored effect_revision. The node then sends the same
+  // heartbeat again with that value, and ignores the reply. Absent means false.
+  std::optional<bool> needs_repetition{};
 };
 
 }  // namespace keel::api

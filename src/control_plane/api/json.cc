@@ -109,7 +109,7 @@ KEEL_JSON_FIELDS(StoreDirective, store_id, is_refused, refusal_reason, members, 
                  witness_space_bytes, needs_inventory, may_start_serving, next_generation, node_key,
                  queried_volume_ids, inventory_cursor);
 KEEL_JSON_FIELDS(HeartbeatReply, stores, may_format_quarantined, may_format_blank, effect_revision,
-                 recorded_generations);
+                 recorded_generations, needs_repetition);
 
 KEEL_JSON_FIELDS(StoreInfo, heartbeat, replica_count, witness_count, booked_iops, booked_bytes,
                  shard_index, member_count, is_draining, is_hung);

@@ -1040,7 +1040,7 @@ TEST_F(RestoreTest, ReportWithoutStripesDoesNotReplaceTheOneThatTheRestoreSkippe
   EXPECT_TRUE(get_stripe().is_clean);
 }
 
-// No node has learned of the change, so all that survives equals a cluster that never made it.
+// A drain waits for no node, so all that survives equals a cluster that never made it.
 TEST_F(RestoreTest, LogThatLacksAChangeOfTheLastHeartbeatIntervalIsReported) {
   copy_effect_log();
   for (api::Heartbeat& node : nodes) node.effect_revision = state.get_revision();

@@ -212,6 +212,13 @@ void Database::execute_poll(const Planner& plan, const Reader& read) {
 
 void Database::wait_for_other_caches() { std::this_thread::sleep_for(kReadLagMax); }
 
+bool Database::wait_for_state(const std::function<bool(const Context&)>& is_reached,
+                              TimePoint deadline) {
+  std::shared_lock lock(mutex_);
+  return state_changed_.wait_for(lock, follower_.get_stop_token(), deadline - BootClock::now(),
+                                 [&] { return is_reached(get_context()); });
+}
+
 void Database::read_cached_state(const std::function<void(const ClusterState&)>& read) {
   std::shared_lock lock(mutex_);
   // Few threads authenticate all requests, so a timeout for each call would add up in their queue.

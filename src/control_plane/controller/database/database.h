@@ -62,6 +62,8 @@ class Database {
   void read_recent_state(const Reader& read) { execute_poll({}, read); }
   // Returns once no controller starts an execute_ call on a cache that lacks the earlier commits.
   static void wait_for_other_caches();
+  // Returns whether `is_reached` holds for the cache by `deadline`. It does not call etcd.
+  bool wait_for_state(const std::function<bool(const Context&)>& is_reached, TimePoint deadline);
   // Reads the cache however old it is, so it also works without etcd once the cache is loaded.
   // It waits for the first load only just after the start, and later throws at once.
   void read_cached_state(const std::function<void(const ClusterState&)>& read);

@@ -76,6 +76,7 @@ std::string AccessApi::revoke_token(const ApiRequest& request) {
         request.audit_object = context.state.get_tokens().at(sha256).info.name;
       });
   Database::wait_for_other_caches();
+  wait_until_effects_stored(request);
   return reply;
 }
 
@@ -101,7 +102,7 @@ std::string AccessApi::delete_tenant(const ApiRequest& request) {
 
 std::string AccessApi::change_assignment(bool is_assigned, const ApiRequest& request) {
   const auto change = decode_identified_request<api::AssignmentRequest>(request);
-  return execute_request(
+  std::string reply = execute_request(
       request,
       [&](const Context& context) { return plan_assignment(context, change, is_assigned); },
       [&](const Context& context) {
@@ -109,6 +110,8 @@ std::string AccessApi::change_assignment(bool is_assigned, const ApiRequest& req
         request.audit_object = volume.name;
         return describe_volume(context, volume);
       });
+  if (!is_assigned) wait_until_effects_stored(request);
+  return reply;
 }
 
 std::string AccessApi::remove_controller(const ApiRequest& request) {
@@ -128,13 +131,15 @@ std::string AccessApi::rotate_cluster_key(const ApiRequest& request) {
   execute_plan(request, {},
                [&](const Context& context) { volume_ids = find_volumes_to_rewrap(context); });
   volume_ids.resize(std::min(volume_ids.size(), kRewrapVolumeCountMax));
-  return execute_request(
+  std::string reply = execute_request(
       request,
       [&](const Context& context) {
         database_.get_controllers().check_newest_key(context);
         return plan_key_rotation(context, volume_ids);
       },
       describe_key_rotation);
+  wait_until_effects_stored(request);
+  return reply;
 }
 
 }  // namespace keel::controller

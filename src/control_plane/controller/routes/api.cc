@@ -15,6 +15,7 @@
 #include "control_plane/controller/logic/repair/recovery.h"
 #include "control_plane/controller/logic/repair/salvage.h"
 #include "control_plane/controller/logic/restore/restore.h"
+#include "control_plane/controller/logic/restore/stored_effects.h"
 #include "control_plane/controller/logic/volumes/volume_update.h"
 #include "control_plane/controller/logic/volumes/volumes.h"
 #include "keel/status.h"
@@ -112,7 +113,7 @@ bool Api::try_merge_creations(std::vector<Creation*>& batch, std::vector<Creatio
 
 std::string Api::update_volume(const ApiRequest& request) {
   auto update = decode_identified_request<api::UpdateVolumeRequest>(request);
-  return execute_request(
+  std::string reply = execute_request(
       request,
       [&](const Context& context) {
         update.volume_id = select_updated_volume(context, update).volume_id;
@@ -122,6 +123,8 @@ std::string Api::update_volume(const ApiRequest& request) {
       [&](const Context& context) {
         return describe_volume(context, select_volume(context, update.name, update.volume_id));
       });
+  if (update.size_bytes) wait_until_effects_stored(request);
+  return reply;
 }
 
 std::string Api::show_volume(const ApiRequest& request) {
@@ -244,8 +247,10 @@ std::string Api::show_host_volumes(const ApiRequest& request) {
 std::string Api::release_host(const ApiRequest& request) {
   const std::string name = decode_json<api::NodeSelector>(request.body).name;
   api::validate_name("name", name);
-  return execute_plan(request,
-                      [&](const Context& context) { return plan_release(context.state, name); });
+  std::string reply = execute_plan(
+      request, [&](const Context& context) { return plan_release(context.state, name); });
+  wait_until_effects_stored(request);
+  return reply;
 }
 
 std::string Api::show_volume_activity(const ApiRequest& request) {
@@ -313,6 +318,8 @@ std::string Api::exchange_heartbeat(const ApiRequest& request, api::Heartbeat& h
         api::HeartbeatReply reply = build_heartbeat_reply(context, heartbeat);
         reply.effect_revision = select_effect_revision(
             context.state, heartbeat, database_.get_effect_log().get_confirmed_revision());
+        if (reply.effect_revision && needs_repetition(context, heartbeat, *reply.effect_revision))
+          reply.needs_repetition = true;
         return reply;
       },
       &Database::execute_write);

@@ -98,13 +98,15 @@ std::string SnapshotApi::delete_snapshot(const ApiRequest& request) {
 
 std::string SnapshotApi::roll_back_volume(const ApiRequest& request) {
   const auto rollback = decode_identified_request<api::RollbackRequest>(request);
-  return execute_request(
+  std::string reply = execute_request(
       request, [&](const Context& context) { return plan_rollback(context, rollback); },
       [&](const Context& context) {
         const VolumeRecord& volume = get_rollback_volume(context, rollback);
         request.audit_object = api::format_volume_id(volume.volume_id);
         return describe_volume(context, volume);
       });
+  wait_until_effects_stored(request);
+  return reply;
 }
 
 // The response is written at once, and without an event it stays in the connection's buffer until

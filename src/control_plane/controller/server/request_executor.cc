@@ -2,9 +2,17 @@
 
 #include <fmt/format.h>
 
+#include "common/logging/log.h"
 #include "control_plane/controller/logic/access/tokens.h"
+#include "control_plane/controller/logic/restore/stored_effects.h"
 
 namespace keel::controller {
+namespace {
+
+// Above the default heartbeat_interval, and below the attempt_timeout of ControlClient.
+constexpr Duration kEffectTimeout = 2s;
+
+}  // namespace
 
 Context scope_context(const Context& context, const ApiRequest& request) {
   if (is_revoked(context.state, request.token.sha256)) {
@@ -33,6 +41,20 @@ std::string RequestExecutor::execute_plan(const ApiRequest& request, const Datab
         if (read) read(scope_context(context, request));
       });
   return "{}";
+}
+
+void RequestExecutor::wait_until_effects_stored(const ApiRequest& request) {
+  EffectLog& effect_log = database_.get_effect_log();
+  effect_log.wait_until_durable();
+  const Revision revision = effect_log.get_confirmed_revision();
+  const auto is_stored = [&](const Context& context) {
+    return is_effect_stored(context, revision);
+  };
+  if (database_.wait_for_state(is_stored, request.start_time + kEffectTimeout)) return;
+  logging::log_warning(
+      "a change is confirmed before nodes of two failure domains have stored its revision, so a "
+      "restore may not notice logs that lack it",
+      {{"effect_revision", revision}});
 }
 
 }  // namespace keel::controller

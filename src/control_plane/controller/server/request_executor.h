@@ -44,6 +44,9 @@ class RequestExecutor {
   std::string execute_plan(const ApiRequest& request, const Database::Planner& plan,
                            const Database::Reader& read = {},
                            Execution execution = &Database::execute_request);
+  // Follows the commit of a change whose unnoticed loss in a restore would be unsafe. Returns once
+  // is_effect_stored holds, and at most 2 s after the request's start_time.
+  void wait_until_effects_stored(const ApiRequest& request);
 
   Database& database_;
 };

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/base/ids.h"
+#include "common/base/time.h"
 #include "control_plane/api/access.h"
 
 namespace keel::controller {
@@ -22,6 +23,7 @@ struct ApiRequest {
   std::string& audit_object;
   // Keeps a short response from being sent until the returned function is called, on any thread.
   std::function<std::function<void()>()> hold_response;
+  TimePoint start_time = BootClock::now();
 };
 
 struct Route {

@@ -9,6 +9,7 @@
 #include "control_plane/controller/logic/repair/recovery.h"
 #include "control_plane/controller/logic/restore/recorded_generations.h"
 #include "control_plane/controller/logic/restore/restore.h"
+#include "control_plane/controller/logic/restore/stored_effects.h"
 #include "control_plane/controller/logic/restore/volume_verification.h"
 #include "control_plane/controller/logic/state/needed_orphans.h"
 #include "keel/status.h"
@@ -459,7 +460,7 @@ Transaction plan_heartbeat(const Context& context, const Heartbeat& heartbeat) {
   const ClusterState& state = context.state;
   validate_heartbeat(heartbeat);
   check_store_ownership(context, heartbeat);
-  if (is_recorded(state, heartbeat)) return {};
+  if (is_recorded(state, heartbeat)) return plan_repeated_heartbeat(state, heartbeat);
   if (Transaction writes = plan_recorded_generations(context, heartbeat); !writes.empty())
     return writes;
   for (const StoreHeartbeat& store : heartbeat.stores)
@@ -471,7 +472,7 @@ Transaction plan_heartbeat(const Context& context, const Heartbeat& heartbeat) {
                     .instance_id = heartbeat.instance_id,
                     .heartbeat_number = heartbeat.heartbeat_number,
                     .stores = build_store_records(state, heartbeat),
-                    .effect_revision = heartbeat.effect_revision.value_or(Revision{}),
+                    .effect_revision = heartbeat.effect_revision,
                     .unreported_stores = list_unreported_stores(context, heartbeat)};
 
   Transaction transaction;

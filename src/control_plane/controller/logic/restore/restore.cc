@@ -232,7 +232,7 @@ void check_log_end(const ClusterState& state) {
               fmt::format("node \"{}\" knows of a change at revision {}, but the backup and the "
                           "audit logs end at revision {}; restore again with --force and a newer "
                           "backup or newer logs, or accept the loss with --allow-incomplete-logs",
-                          node->name, to_integer(node->effect_revision),
+                          node->name, to_integer(node->effect_revision.value_or(Revision{})),
                           to_integer(state.get_restore().complete_revision.value())));
 }
 

@@ -367,7 +367,7 @@ struct NodeRecord {
   std::vector<api::OfflineShard> offline_shards;
   // The number of stores that the node has had, but no more than it has shards.
   std::uint64_t expected_store_count = 0;
-  Revision effect_revision{};  // That of its last heartbeat.
+  std::optional<Revision> effect_revision{};  // That of its last heartbeat.
   // Stores that are draining according to the effect log, and have not reported since the restore.
   std::vector<StoreId> unreported_draining_store_ids{};
   // Stores of any node that a lost database had, according to this node, and that this one lacks.
