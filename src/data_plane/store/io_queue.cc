@@ -84,7 +84,9 @@ bool IoQueue::continue_retry(Request& request, bool is_success) {
   if (!is_success) {
     probe_failure_start_ = std::min(probe_failure_start_, now_);
     last_probe_failure_time_ = now_;
-    if (outage_start_ == kNever) read_errors_.record_failed_probe(now_);
+    // Either condition excludes a short outage of all reads.
+    if (outage_start_ == kNever || now_ - probe_failure_start_ >= kOutageTimeout)
+      read_errors_.record_failed_probe(now_);
     outage_start_ = std::min(outage_start_, now_);
     if (now_ - outage_start_ >= kOutageTimeout)
       outage_deadline_ = std::min(outage_deadline_, now_ + kOutageTimeout);

@@ -316,6 +316,20 @@ TEST_F(FailingDeviceTest, UnreadableSuperblocksDoNotHideTheErrors) {
   EXPECT_TRUE(driver_.get_store().has_failing_device());
 }
 
+// Holders have left such a shard, so only the scrubber's rare reads succeed.
+TEST_F(FailingDeviceTest, FailedProbesCountBetweenRareSuccessfulReads) {
+  for (Address address = 0; address < kSuperblockCount; ++address)
+    driver_.get_image().mark_unreadable(address);
+  for (std::uint64_t index = 0; index < 3; ++index) {
+    ASSERT_EQ(driver_.read_block(driver_.get_member(1), index).state, BlockState::kData);
+    for (const TimePoint end_time = driver_.get_time() + 3s; driver_.get_time() < end_time;) {
+      driver_.get_store().probe_device();
+      ASSERT_TRUE(driver_.run_step());
+    }
+  }
+  EXPECT_TRUE(driver_.get_store().has_failing_device());
+}
+
 TEST_F(FailingDeviceTest, OutageOfAllReadsIsNotReported) {
   driver_.get_device().set_options({.readable_bytes = 0});
   const TimePoint end_time = driver_.get_time() + 4s;
