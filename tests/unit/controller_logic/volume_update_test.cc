@@ -226,6 +226,24 @@ TEST_F(VolumeUpdateTest, RollbackKeepsAnIncreasePending) {
   expect_bookings_within_capacity();
 }
 
+TEST_F(VolumeUpdateTest, PendingGrowthTakesNoSpaceFromOtherWitnesses) {
+  create_volume({.name = "neighbor", .size_bytes = 700 * kGiB, .stripe_count = 3});
+  create_small_volume("a");
+  add_nodes(3);
+  const auto get_witness_space_bytes = [&] {
+    std::vector<std::uint64_t> bytes;
+    for (const std::size_t index : {0, 1, 2})
+      bytes.push_back(send_heartbeat(index).stores.at(0).witness_space_bytes);
+    return bytes;
+  };
+  const std::vector<std::uint64_t> expected = get_witness_space_bytes();
+  ASSERT_TRUE(update_volume({.size_bytes = 700 * kGiB}).is_update_pending);
+  EXPECT_EQ(get_witness_space_bytes(), expected);
+  repair_until([&] { return get_info().size_bytes == 700 * kGiB; });
+  for (const StoreId store_id : state.get_store_ids())
+    EXPECT_EQ(state.get_store(store_id).pending_bytes, 0);
+}
+
 TEST_F(VolumeUpdateTest, GrowthMovesReplicasOffFullStores) {
   create_volume({.name = "neighbor", .size_bytes = 700 * kGiB, .stripe_count = 3});
   create_small_volume("a");

@@ -28,17 +28,12 @@ std::uint64_t get_snapshot_bytes(const VolumeRecord& volume, const StripeRecord&
          volume.snapshot_ids.size() * (get_map_bytes(stripe_data_bytes) + kPartialPageBytes);
 }
 
-}  // namespace
-
-std::uint64_t get_stripe_block_count(std::uint64_t size_bytes, const VolumeRecord& volume) {
-  return divide_rounding_up(size_bytes, volume.stripes.size() * kChunkBytes) * kChunkBlockCount;
-}
-
-Demand get_demand(const VolumeRecord& volume, const StripeRecord& stripe, std::uint32_t slot) {
+Demand get_demand_for_size(const VolumeRecord& volume, const StripeRecord& stripe,
+                           std::uint32_t slot, std::uint64_t size_bytes) {
   if (volume.is_reader) return {.is_witness = slot == wire::kWitnessSlot};
   const std::uint64_t stripe_count = volume.stripes.size();
   const std::uint64_t base_iops = divide_rounding_up(volume.qos.reservation_iops, stripe_count);
-  const std::uint64_t data_bytes = get_stripe_block_count(volume.size_bytes, volume) * kBlockBytes;
+  const std::uint64_t data_bytes = get_stripe_block_count(size_bytes, volume) * kBlockBytes;
   const std::uint64_t stripe_bytes = data_bytes + get_map_bytes(data_bytes);
   const std::uint64_t snapshot_bytes = get_snapshot_bytes(volume, stripe, data_bytes);
   const std::uint64_t reserved_bytes = shard::kReservedBlocksPerMember * kBlockBytes;
@@ -52,6 +47,23 @@ Demand get_demand(const VolumeRecord& volume, const StripeRecord& stripe, std::u
   return {.base_iops = base_iops,
           .shifted_iops = volume.qos.reservation_iops - base_iops,
           .bytes = stripe_bytes + snapshot_bytes + reserved_bytes};
+}
+
+}  // namespace
+
+std::uint64_t get_stripe_block_count(std::uint64_t size_bytes, const VolumeRecord& volume) {
+  return divide_rounding_up(size_bytes, volume.stripes.size() * kChunkBytes) * kChunkBlockCount;
+}
+
+Demand get_demand(const VolumeRecord& volume, const StripeRecord& stripe, std::uint32_t slot) {
+  return get_demand_for_size(volume, stripe, slot, volume.size_bytes);
+}
+
+std::uint64_t get_pending_bytes(const VolumeRecord& volume, const StripeRecord& stripe,
+                                std::uint32_t slot) {
+  const std::uint64_t granted_size_bytes = volume.get_granted_allocation().size_bytes;
+  return get_demand(volume, stripe, slot).bytes -
+         get_demand_for_size(volume, stripe, slot, granted_size_bytes).bytes;
 }
 
 void FailoverLoads::set_factors(std::uint64_t replica_factor, std::uint64_t witness_factor) {

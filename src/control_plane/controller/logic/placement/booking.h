@@ -34,6 +34,9 @@ std::uint64_t get_stripe_block_count(std::uint64_t size_bytes, const VolumeRecor
 
 // Returns the demand of the stripe's member in `slot`, without its domains.
 Demand get_demand(const VolumeRecord& volume, const StripeRecord& stripe, std::uint32_t slot);
+// Returns the part of that demand's bytes which the member cannot use while a resize is pending.
+std::uint64_t get_pending_bytes(const VolumeRecord& volume, const StripeRecord& stripe,
+                                std::uint32_t slot);
 
 // How much more a store's members need of one resource after the loss of each failure domain.
 class FailoverLoads {

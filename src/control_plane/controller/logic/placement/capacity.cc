@@ -48,8 +48,8 @@ double get_booked_share(const Context& context, const StoreEntry& store, const B
 std::uint64_t get_witness_space_bytes(const Context& context, const StoreEntry& store) {
   const double overcommit = context.policy.space_overcommit;
   const Booking& booking = store.booking;
-  double space_bytes =
-      std::max(0.0, get_usable_bytes(store) - booking.get_base_bytes() / overcommit);
+  const std::uint64_t base_bytes = booking.get_base_bytes() - store.pending_bytes;
+  double space_bytes = std::max(0.0, get_usable_bytes(store) - base_bytes / overcommit);
   if (booking.get_bytes() <= get_rebuildable_bytes(context.policy, store)) return space_bytes;
   for (const StoreId store_id : context.state.get_store_ids()) {
     const StoreEntry& other = context.state.get_store(store_id);

@@ -67,6 +67,7 @@ bool has_same_membership(const VolumeRecord* first, const VolumeRecord* second,
                          std::uint32_t stripe_index) {
   if (first == nullptr || second == nullptr || first->volume_id != second->volume_id) return false;
   return first->get_booked_allocation() == second->get_booked_allocation() &&
+         first->interim_allocation == second->interim_allocation &&
          first->get_placement_host() == second->get_placement_host() &&
          first->snapshot_ids == second->snapshot_ids &&
          first->is_snapshot_pending == second->is_snapshot_pending &&
@@ -688,10 +689,16 @@ void ClusterState::index_stripe(const VolumeRecord& volume, std::uint32_t stripe
 
 void ClusterState::book_stripe(const VolumeRecord& volume, std::uint32_t stripe_index,
                                bool is_added) {
-  visit_demands(volume, volume.stripes[stripe_index], [&](StoreId store_id, const Demand& demand) {
+  const StripeRecord& stripe = volume.stripes[stripe_index];
+  visit_demands(volume, stripe, [&](StoreId store_id, const Demand& demand) {
     Booking& booking = stores_[store_id].booking;
     is_added ? booking.add_demand(demand) : booking.remove_demand(demand);
   });
+  if (!volume.interim_allocation) return;
+  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+    adjust_counter(stores_[stripe.members[slot].store_id].pending_bytes,
+                   get_pending_bytes(volume, stripe, slot), is_added);
+  }
 }
 
 // A member's demand names the domains of its stripe's replicas, and must be removed as it was

@@ -49,6 +49,7 @@ struct StoreEntry {
   MemberLog member_log;
   std::set<VolumeId> queried_volume_ids;  // Its volumes with LeaseRecord::is_report_requested.
   Booking booking;
+  std::uint64_t pending_bytes = 0;  // The sum of get_pending_bytes, without candidates.
   ReleasedSpace released_space;
   // The most that deleted witnesses may still hold. It counts only while the store is up, and so
   // for seconds, which needs no durable record.
