@@ -25,7 +25,7 @@ No back end can complete that memory:
 | Make the migration fail | A disconnected back end has no part in it |
 
 **Fix.** The destination can notice. At a disconnection QEMU unmaps the used ring as written, so that page does migrate, and its `avail_event` is unused without
-`VIRTIO_RING_F_EVENT_IDX`. Every ring that runs under logging gets `MemoryState::kLogged` there. A queue's stop, or the end of logging, clears it. A queue
+`VIRTIO_RING_F_EVENT_IDX`. Every ring of a guest that runs under logging gets `MemoryState::kLogged` there. A queue's stop, or the end of logging, clears it. A queue
 that finds the mark at its first start with an inflight file is on a destination whose memory can be incomplete. It serves no queue, and says why in the log and in
 `keel cluster status --wait-healthy`. It never asks for the lease, so the source's guest can resume without a loss. A bit in the ring's flags was rejected,
 because the specification allows only 0 and 1 there.

@@ -23,6 +23,11 @@ Message create_inflight_file(InflightDescription description) {
       .with_descriptor(create_memory_file("keel-inflight", description.range.size_bytes));
 }
 
+void set_logged_state(Queue& queue) {
+  if (queue.ring && queue.ring->get_memory_state() != MemoryState::kStale)
+    queue.ring->set_memory_state(MemoryState::kLogged);
+}
+
 // Call it once QEMU has merged the dirty log or is about to, or has ended the migration.
 void clear_logged_state(Queue& queue) {
   if (queue.ring && queue.ring->get_memory_state() == MemoryState::kLogged)
@@ -244,11 +249,16 @@ Message Device::stop_queue(std::uint32_t index) {
 }
 
 // A ring without reads gets the state too, because the guest can write to it what it has read from
-// another ring or device.
+// another ring or device. But QEMU does not stop the queues at the switch if it has started them
+// for a stopped guest, so nothing would clear theirs.
 void Device::update_logged_state(Queue& queue) const {
   if (!memory_.is_logging()) return clear_logged_state(queue);
-  if (queue.ring && queue.ring->get_memory_state() != MemoryState::kStale)
-    queue.ring->set_memory_state(MemoryState::kLogged);
+  if (dispatcher_.has_guest_run()) set_logged_state(queue);
+}
+
+void Device::record_logged_request(const Ring& ring) {
+  if (ring.get_memory_state() != MemoryState::kLogged)
+    std::ranges::for_each(queues_, set_logged_state);
 }
 
 // A source that reconnects keeps its inflight file, and its memory is complete. A destination's
@@ -281,7 +291,7 @@ void Device::check_memory_state(Queue& started_queue) {
   logging::log_error(
       "a guest migrated while its QEMU was disconnected from the source's agent, so its memory can "
       "lack the data of reads, and its requests wait; end this QEMU and resume the source's (but "
-      "reset the guest if it has written to a disk without vhost-user-blk since), or "
+      "reset the guest if it has written to a disk that does not wait), or "
       "attach again with --allow-stale-memory if the guest read nothing during this migration "
       "before that disconnection",
       {{"volume_id", context_.serial_number}});

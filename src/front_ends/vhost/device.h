@@ -59,6 +59,7 @@ class Device {
   void record_queue_start(std::uint32_t index);
   void check_memory_state(Queue& started_queue);
   void clear_stale_state();
+  void record_logged_request(const Ring& ring);
   void update_logged_state(Queue& queue) const;
   bool is_running() const;
   void resume_queues();
@@ -72,7 +73,8 @@ class Device {
   GuestMemory memory_;
   Mapping inflight_logs_;
   std::deque<Queue> queues_;
-  RequestDispatcher dispatcher_{context_, memory_};
+  RequestDispatcher dispatcher_{context_, memory_,
+                                [this](const Ring& ring) { record_logged_request(ring); }};
   std::optional<MessageSocket> back_end_channel_;
   std::uint64_t announced_size_bytes_ = 0;
   std::uint64_t read_size_bytes_ = 0;  // In the last reply to kGetConfig.

@@ -170,6 +170,10 @@ void RequestDispatcher::complete_request(QueuedRequest& request, StatusCode code
   Ring::Completion completion;
   if (request.is_submitted)
     completion.capped_bytes = request.operation == Operation::kTrim ? 0 : request.get_total_bytes();
+  if (memory_.is_logging() && !is_closed_ && request.is_submitted &&
+      (has_guest_run_ || request.operation == Operation::kRead)) {
+    on_logged_request_(*queue.ring);
+  }
   if (!is_closed_) completion.written_bytes = request.write_status(memory_, code);
   ciphertext_memory_.release(request.charged_bytes);
   end_memory_wait();

@@ -33,9 +33,13 @@ class RequestDispatcher {
   static constexpr std::size_t kRequestCountMax = 1024;
 
   // Both must outlive the dispatcher. So must a queue that has requests in flight, and its ring.
-  RequestDispatcher(DeviceContext& context, const GuestMemory& memory)
+  // Under logging, it calls `on_logged_request` before it completes a read, or any request once
+  // has_guest_run().
+  RequestDispatcher(DeviceContext& context, const GuestMemory& memory,
+                    std::function<void(const Ring&)> on_logged_request)
       : context_(context),
         memory_(memory),
+        on_logged_request_(std::move(on_logged_request)),
         retry_timer_(context.request_slice),
         ciphertext_memory_(context.memory_budget, [this] { end_memory_wait(); }) {}
 
@@ -51,6 +55,7 @@ class RequestDispatcher {
 
   // The guest has run during this session, so its rings are not those that a migration has left.
   void record_guest_run() { has_guest_run_ = true; }
+  bool has_guest_run() const { return has_guest_run_; }
 
   bool has_requests_in_flight() const { return request_count_ > 0; }
   bool is_idle() const { return request_count_ == 0 && ready_queues_.empty(); }
@@ -84,6 +89,7 @@ class RequestDispatcher {
 
   DeviceContext& context_;
   const GuestMemory& memory_;
+  std::function<void(const Ring&)> on_logged_request_;
   IntrusiveList<Queue> ready_queues_;
   ObjectPool<QueuedRequest> requests_;
   std::size_t request_count_ = 0;

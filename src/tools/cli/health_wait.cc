@@ -43,8 +43,8 @@ void add_export_problems(api::ClusterStatus& status) {
           fmt::format(
               "volume {} serves no request on this host, because its guest migrated "
               "while QEMU was disconnected from the source's agent; end this QEMU and resume the "
-              "source's (but reset the guest if it has written to a disk without vhost-user-blk "
-              "since), or attach again with --allow-stale-memory if the guest read nothing "
+              "source's (but reset the guest if it has written to a disk that does not wait), "
+              "or attach again with --allow-stale-memory if the guest read nothing "
               "during this migration before that disconnection",
               name));
     }

@@ -254,6 +254,48 @@ TEST_F(LostDirtyLogTest, QueuesThatStartedDuringTheMigrationWaitToo) {
   EXPECT_EQ(count_served_queues(), 0);
 }
 
+// QEMU starts the queues of a stopped guest when it reconnects, and leaves them running at the
+// switch.
+TEST_F(LostDirtyLogTest, GuestThatHasNotRunSinceAReconnectionIsServed) {
+  guest->reads_size = false;
+  reconnect();
+  set_logging(true);
+  start_destination();
+  EXPECT_EQ(count_served_queues(), 2);
+}
+
+TEST_F(LostDirtyLogTest, GuestThatHasRunSinceAReconnectionWaits) {
+  guest->reads_size = false;
+  reconnect();
+  complete_request(Operation::kWrite);
+  set_logging(true);
+  start_destination();
+  EXPECT_EQ(count_served_queues(), 0);
+}
+
+TEST_F(LostDirtyLogTest, GuestWhoseFirstRequestSinceAReconnectionIsLoggedWaits) {
+  guest->reads_size = false;
+  reconnect();
+  set_logging(true);
+  complete_request(Operation::kWrite);
+  start_destination();
+  EXPECT_EQ(count_served_queues(), 0);
+}
+
+TEST_F(LostDirtyLogTest, LoggedReadFromBeforeAReconnectionSetsTheMark) {
+  guest->reads_size = false;
+  volume.is_paused = true;
+  crash_export();
+  const GuestRequest& read = submit(Operation::kRead, 0, 512);
+  start_export();
+  connect(*guest);
+  set_logging(true);
+  volume.is_paused = false;
+  wait_for(read);
+  start_destination();
+  EXPECT_EQ(count_served_queues(), 0);
+}
+
 TEST_F(LostDirtyLogTest, MigrationOfAWaitingGuestKeepsItsMark) {
   start_destination();
   set_logging(true);
