@@ -16,6 +16,6 @@ Making the controller drop the requests of reset connections was rejected: an ov
 
 **Cost.** A forced attach makes one more call.
 
-**What remains.** A request that a paused controller holds can take effect after its call has failed. An attach then leaves a lease that needs `--force`.
+**What remains.** An attach that commits just before its call times out leaves a lease that needs `--force`. [A deadline](bug-late-request-takes-effect.md) now stops later ones.
 
 **Tests.** `ClientConnectionTest.RequestThatHasTimedOutIsNotDeliveredLater`, `LeasesTest.DelayedForcedAttachFencesNoLaterHolder` and `ForcedAttachTest`.

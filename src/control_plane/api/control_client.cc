@@ -36,6 +36,13 @@ Error decode_error(const HttpResponse& response) {
                       response.status)};
 }
 
+// A report changes nothing that a later request has changed, and a late one is still of use.
+bool needs_deadline(const HttpRequest& request) {
+  constexpr auto kReportPaths =
+      std::to_array<std::string_view>({kHeartbeatPath, kUsagePath, kReportPath, kDetachPath});
+  return request.method != "GET" && std::ranges::count(kReportPaths, request.path) == 0;
+}
+
 // Limits a forced attach to the attachments that exist now. The attach itself reports any refusal.
 AttachRequest limit_forced_attach(ControlClient& client, AttachRequest request) {
   try {
@@ -78,6 +85,7 @@ class ControlClient::Transport {
   // Returns the body of the first successful response.
   std::string send_with_retries(HttpRequest request) {
     request.query = add_tenant(std::move(request.query));
+    request.has_deadline = needs_deadline(request);
     const TimePoint deadline = BootClock::now() + retry_timeout_;
     for (Duration backoff = kBackoffMin;; backoff = std::min(2 * backoff, kBackoffMax)) {
       std::vector<std::string> failures;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/config/files.h"
+#include "control_plane/api/protocol.h"
 #include "keel/status.h"
 
 namespace keel::api {
@@ -20,6 +21,12 @@ void exchange_messages(http::ClientConnection& connection, const HttpClientOptio
   http::Request message{request.method, request.path, request.query, options.headers, request.body};
   if (!options.bearer_token.empty())
     message.headers.emplace("Authorization", "Bearer " + options.bearer_token);
+  if (request.has_deadline) {
+    message.headers.emplace("Expect", "100-continue");
+    message.headers.emplace(kTimeoutHeader, std::to_string(options.timeout / 1ms));
+    // A request without a body would be complete before the status 100.
+    if (message.body.empty()) message.body = "{}";
+  }
   try {
     http::Response reply = connection.send_request(message, request.hold_time, request.on_data);
     response.status = reply.status;

@@ -37,6 +37,8 @@ struct HttpRequest {
   // If set, receives the response body in pieces until it returns false. It must not throw.
   std::function<bool(std::string_view)> on_data;
   Duration hold_time{};  // How long the server may delay its response on purpose.
+  // Keeps a controller from executing the request after its timeout. See kTimeoutHeader.
+  bool has_deadline = false;
 };
 
 struct HttpResponse {

@@ -62,6 +62,10 @@ inline constexpr char kAllTenantsParameter[] = "all_tenants";
 
 // Names who a request is for, unless its token is a tenant's. The default is its source address.
 inline constexpr char kCallerHeader[] = "Keel-Caller";
+// How long the client waits for the response after it has sent the body. A request changes nothing
+// once this time has passed since the controller accepted its head. With "Expect: 100-continue",
+// that precedes the client's timeout, wherever the request is delayed and whatever the clocks show.
+inline constexpr char kTimeoutHeader[] = "Keel-Timeout-Ms";
 
 // The body of a request that changes a node's state, or releases a compute host.
 struct NodeSelector {

@@ -175,11 +175,18 @@ class ClientConnection::Transport {
     };
     socket_.set_timeout(options_.timeout);
     if (!socket_.is_reusable()) open_connection();
+    const Message message = build_message(request);
+    Serializer serializer{message};
+    beast::flat_buffer input{kHeadBytesMax};
+    input.reserve(kHeadBytesMax);  // Beast reads as much as the capacity allows.
     Parser parser;
     try {
-      write_request(request);
+      if (message.count(beast::http::field::expect) > 0) {
+        if (auto refusal = wait_for_continue(serializer, input)) return *std::move(refusal);
+      }
+      tls_ ? beast::http::write(*tls_, serializer) : beast::http::write(socket_, serializer);
       socket_.set_timeout(options_.timeout + hold_time);
-      read_response(parser, on_data);
+      read_response(parser, input, on_data);
     } catch (const SystemError& error) {
       socket_.discard_output();
       throw Error(StatusCode::kUnavailable, "no complete response: " + error.code().message());
@@ -197,6 +204,8 @@ class ClientConnection::Transport {
   void cancel_requests() { socket_.cancel_operations(); }
 
  private:
+  using Message = beast::http::request<beast::http::span_body<const char>>;
+  using Serializer = beast::http::request_serializer<Message::body_type>;
   using Parser = beast::http::response_parser<beast::http::string_body>;
 
   void open_connection() {
@@ -239,8 +248,8 @@ class ClientConnection::Transport {
       throw Error(StatusCode::kUnavailable, "the TLS handshake failed: " + error.message());
   }
 
-  void write_request(const Request& request) {
-    beast::http::request<beast::http::span_body<const char>> message;
+  Message build_message(const Request& request) const {
+    Message message;
     message.method_string(request.method);
     message.target(format_target(request));
     message.set(beast::http::field::host, format_authority(options_.host, options_.port));
@@ -255,12 +264,20 @@ class ClientConnection::Transport {
     }
     message.body() = {request.body.data(), request.body.size()};
     message.prepare_payload();
-    tls_ ? beast::http::write(*tls_, message) : beast::http::write(socket_, message);
+    return message;
   }
 
-  void read_response(Parser& parser, const BodyReceiver& on_data) {
-    beast::flat_buffer input{kHeadBytesMax};
-    input.reserve(kHeadBytesMax);  // Beast reads as much as the capacity allows.
+  // Writes the head. Returns the server's final response, if it sends that instead of status 100.
+  std::optional<Response> wait_for_continue(Serializer& serializer, beast::flat_buffer& input) {
+    tls_ ? beast::http::write_header(*tls_, serializer)
+         : beast::http::write_header(socket_, serializer);
+    Parser parser;
+    read_response(parser, input, {});
+    if (parser.get().result() == beast::http::status::continue_) return std::nullopt;
+    return Response{static_cast<int>(parser.get().result_int()), std::move(parser.get().body())};
+  }
+
+  void read_response(Parser& parser, beast::flat_buffer& input, const BodyReceiver& on_data) {
     parser.header_limit(kHeadBytesMax);
     parser.body_limit(on_data ? UINT64_MAX : kResponseBytesMax);
     while (!parser.is_done()) {

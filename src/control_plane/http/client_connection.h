@@ -35,7 +35,8 @@ class ClientConnection {
 
   // Blocks until the response is complete, and returns its status and body. The server may delay it
   // by `hold_time`. With `on_data`, the body has no size limit and is not returned. Throws Error
-  // with kUnavailable if there is no complete response.
+  // with kUnavailable if there is no complete response. With the header "Expect: 100-continue", it
+  // sends the body only after the server's status 100.
   Response send_request(const Request& request, Duration hold_time = {},
                         const BodyReceiver& on_data = {});
 

@@ -18,6 +18,7 @@
 #include "control_plane/controller/logic/restore/stored_effects.h"
 #include "control_plane/controller/logic/volumes/volume_update.h"
 #include "control_plane/controller/logic/volumes/volumes.h"
+#include "control_plane/controller/server/request_deadline.h"
 #include "keel/status.h"
 
 namespace keel::controller {
@@ -87,6 +88,9 @@ std::string Api::create_volume(const ApiRequest& request) {
     authorize_request({.path = "a creation with host_name"}, request.token, request.query);
   creation.check_access = [&](const Context& context) {
     Context scoped = scope_context(context, request);
+    // The plan runs again after its commit, and then only describes the volume.
+    if (scoped.find_volume(creation.request.name) == nullptr)
+      check_request_deadline(request.deadline);
     if (const std::string evidence = database_.describe_loss_evidence(); !evidence.empty())
       throw Error(StatusCode::kConflict, evidence);
     return scoped;

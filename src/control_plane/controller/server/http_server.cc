@@ -11,6 +11,7 @@
 #include "control_plane/controller/server/caller_limiter.h"
 #include "control_plane/controller/server/error_response.h"
 #include "control_plane/controller/server/held_response.h"
+#include "control_plane/controller/server/request_deadline.h"
 #include "control_plane/http/server.h"
 #include "control_plane/http/worker_pool.h"
 
@@ -37,6 +38,7 @@ struct Call {
   std::optional<BodyReservation> body_reservation;
   std::string audit_object;
   std::shared_ptr<HeldResponse> held_response;
+  TimePoint deadline = TimePoint::max();
 };
 
 // Returns the response of `stage`, which was queued at `queue_time`, or that of its exception.
@@ -72,8 +74,10 @@ http::Response run_route(const Route& route, Call& call) {
     call.held_response = std::make_shared<HeldResponse>(call.exchange);
     return std::bind_front(&HeldResponse::release_response, call.held_response);
   };
+  check_request_deadline(call.deadline);
   return {200, route.handle_request({call.request.body, call.request.query, *call.token,
-                                     std::move(tenant), call.audit_object, hold_response})};
+                                     std::move(tenant), call.audit_object, hold_response,
+                                     call.deadline})};
 }
 
 reactor::FileDescriptor open_listener(const Endpoint& endpoint) try {
@@ -179,6 +183,8 @@ class HttpServer::Dispatcher {
         total_body_bytes_,
         std::min<std::uint64_t>(call->exchange->content_length.value_or(UINT64_MAX),
                                 body_bytes_max));
+    // This precedes the status 100, and so the start of the client's timeout.
+    call->deadline = compute_request_deadline(call->request);
     call->exchange->read_body(body_bytes_max, [this, &route, call] { submit_call(route, call); });
   }
 

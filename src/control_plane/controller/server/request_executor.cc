@@ -5,6 +5,7 @@
 #include "common/logging/log.h"
 #include "control_plane/controller/logic/access/tokens.h"
 #include "control_plane/controller/logic/restore/stored_effects.h"
+#include "control_plane/controller/server/request_deadline.h"
 
 namespace keel::controller {
 namespace {
@@ -35,7 +36,9 @@ std::string RequestExecutor::execute_plan(const ApiRequest& request, const Datab
                                           const Database::Reader& read, Execution execution) {
   (database_.*execution)(
       [&](const Context& context) {
-        return plan ? plan(scope_context(context, request)) : Transaction{};
+        Transaction transaction = plan ? plan(scope_context(context, request)) : Transaction{};
+        if (!transaction.empty()) check_request_deadline(request.deadline);
+        return transaction;
       },
       [&](const Context& context) {
         if (read) read(scope_context(context, request));

@@ -23,6 +23,7 @@ struct ApiRequest {
   std::string& audit_object;
   // Keeps a short response from being sent until the returned function is called, on any thread.
   std::function<std::function<void()>()> hold_response;
+  TimePoint deadline = TimePoint::max();  // See check_request_deadline.
   TimePoint start_time = BootClock::now();
 };
 
