@@ -149,6 +149,7 @@ Each entry is named after the first script or test that showed its bug.
 
 - [Formatting an added disk recreated a missing store](bug-added-disk-recreates-missing-store.md)
 - [Machines added after an upgrade lacked the cluster's settings](bug-added-machine-lacks-settings-after-upgrade.md)
+- [Two admin tokens revoked each other](bug-admin-tokens-revoke-each-other.md)
 - [A restart removed a dirty bitmap from a snapshot's export](bug-agent-restart-drops-dirty-bitmap.md)
 - [A reconnection during a migration lost the dirty log](bug-agent-restart-loses-dirty-log.md)
 - [A restart unbooked raised reservations](bug-agent-restart-unbooks-reservations.md)
@@ -161,6 +162,7 @@ Each entry is named after the first script or test that showed its bug.
 - [Attached snapshots used space that admission had sold](bug-attached-snapshots-use-unbooked-space.md)
 - [The audit log lost changes, and the restore did not notice](bug-audit-log-rotation-revives-token.md)
 - [The agent forgot a client that had yet to reconnect](bug-awaited-client-is-forgotten.md)
+- [Scattered bad map pages stalled a checkpoint for 30 s each](bug-bad-map-pages-stall-checkpoint-serially.md)
 - [After one bad sector, a checkpoint discarded map pages with temporary errors](bug-bad-sector-discards-other-pages.md)
 - [The benchmark reported cap misses that did not happen](bug-bench-reports-false-cap-miss.md)
 - [Block status requests delayed their neighbors](bug-block-status-stalls-agent-core.md)
@@ -176,7 +178,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A takeover trusted a restarted member](bug-corrupt-log-end-loses-write.md)
 - [The repair of a corrupt map page can fill its store](bug-corrupt-map-page-fills-store.md)
 - [A takeover that could not read a tail never ended](bug-corrupt-tail-block-blocks-takeover.md)
-- [A crash during the start drops the saved vhost-user sessions](bug-crash-during-start-drops-session.md)
+- [A crash during the start dropped the saved vhost-user sessions](bug-crash-during-start-drops-session.md)
 - [A crash just after a handover lost its record](bug-crash-forgets-handover.md)
 - [A volume was confirmed before any backup had its key](bug-creation-precedes-backup.md)
 - [Degraded stripes fail over when the whole network becomes slow](bug-degraded-stripes-fail-over-on-slow-network.md)
@@ -190,6 +192,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A detach closed an idle connection while another still wrote](bug-detach-closes-idle-connection-early.md)
 - [A disconnected client wrote into a later attachment](bug-disconnected-client-writes-into-later-attachment.md)
 - [Drains, removals and the formatting of a quarantined store ignored orphans](bug-drain-and-remove-discard-orphans.md)
+- [A drain blocks the drain of a failing disk](bug-drain-blocks-failing-disk-drain.md)
 - [A drain and the move of an excluded replica waited for each other](bug-drain-deadlocks-with-excluded-replica.md)
 - [A restart of a draining node overbooked the others](bug-drain-overbooks-after-short-silence.md)
 - [A drain overbooked the stores of witnesses](bug-drain-overbooks-witness.md)
@@ -206,8 +209,11 @@ Each entry is named after the first script or test that showed its bug.
 - [A failed start dropped the saved vhost-user sessions](bug-failed-start-drops-session.md)
 - [A fenced TCP client wrote into a later attachment](bug-fenced-tcp-client-writes-into-later-attachment.md)
 - [A restore took missing members for proof](bug-finish-restore-ignores-offline-shards.md)
+- [The fio engine stopped polling after `busy`](bug-fio-busy-stops-polling.md)
+- [The fio engine failed obscurely with offloaded submission](bug-fio-offload-attaches-twice.md)
 - [Reserved writes on flash broke a budget](bug-flash-sold-at-burst-rate.md)
 - [A forced attach changed a standby's protocol](bug-forced-attach-changes-standby-protocol.md)
+- [A forced attach dropped `--allow-stale-memory`](bug-forced-attach-drops-stale-memory-permission.md)
 - [Forked clients repeated request identifiers](bug-forked-clients-repeat-request-ids.md)
 - [Syncs that never caught up with a busy volume](bug-frequent-snapshots-prevent-rejoin.md)
 - [A stripe waits without limit for space on one member](bug-full-member-blocks-stripe.md)
@@ -216,9 +222,11 @@ Each entry is named after the first script or test that showed its bug.
 - [Trims of empty ranges used up a full store's reserve](bug-full-store-refuses-large-trims.md)
 - [Writes waited without limit for a full witness](bug-full-witness-blocks-writes.md)
 - [Admission sold more than a core serves within the budgets](bug-fully-booked-cluster-misses-budget.md)
+- [Parallel tests built the same guest image at once](bug-guest-image-has-no-lock.md)
 - [A disk that could not read half of its blocks counted as healthy](bug-half-unreadable-disk-counts-as-healthy.md)
 - [A stuck request made a handover block the guest](bug-handover-waits-for-stuck-request.md)
 - [A hidden former client cannot attach again](bug-hidden-client-cannot-attach-again.md)
+- [A host's release missed the programs that use the library](bug-host-release-misses-library.md)
 - [Overlapping requests stalled a client core](bug-hot-block-stalls-agent-core.md)
 - [One hung controller got a healthy destination fenced](bug-hung-controller-fences-destination.md)
 - [A node's record was taken for the health of its stores](bug-hung-disk-counts-as-healthy.md)
@@ -232,6 +240,7 @@ Each entry is named after the first script or test that showed its bug.
 - [Neighbors' large reads took a skewed volume's reservation](bug-large-reads-take-shifted-reservation.md)
 - [A large vhost-user-blk write waited for other volumes](bug-large-vhost-write-waits-for-stalled-volumes.md)
 - [An error told a host the name of a volume that was not assigned to it](bug-lease-report-leaks-volume-name.md)
+- [An agent at its descriptor limit aborted in libgcrypt](bug-libgcrypt-aborts-at-descriptor-limit.md)
 - [The library crashed its program at exit](bug-library-crashes-at-exit.md)
 - [Accepted requests waited for seconds instead of getting `busy`](bug-long-waits-without-busy.md)
 - [A lost reply to a heartbeat made a working store count as hung](bug-lost-reply-counts-store-as-hung.md)
@@ -256,6 +265,7 @@ Each entry is named after the first script or test that showed its bug.
 - [Two machines that paused together read old data](bug-paused-machines-read-old-data.md)
 - [A pending increase waited for moves that it no longer needed](bug-pending-increase-keeps-impossible-moves.md)
 - [A pending resize and a drain waited for each other](bug-pending-resize-blocks-drain.md)
+- [A pending resize takes the space of other volumes' witnesses](bug-pending-resize-takes-witness-space.md)
 - [`poll` consumed a `wake`](bug-poll-consumes-wake.md)
 - [A tighter tier starved the others on a client core](bug-premium-volumes-starve-lower-tier.md)
 - [One QEMU could stall or crash the agent](bug-qemu-stalls-or-crashes-agent.md)
@@ -269,6 +279,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A resync exceeded the recovery limit](bug-recovery-exceeds-limit.md)
 - [A refused deletion had deleted snapshots](bug-refused-delete-removes-snapshots.md)
 - [A refused forced attach fenced the holder](bug-refused-forced-attach-fences-holder.md)
+- [A crash lost the records that the state directory had refused](bug-refused-records-are-lost-at-a-crash.md)
 - [A refused store was modified](bug-refused-store-is-modified.md)
 - [A released host kept writing after a rollback](bug-released-host-writes-after-rollback.md)
 - [A removed node without an online store activated itself](bug-removed-node-reactivates-itself.md)
@@ -285,7 +296,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A guest that was stopped during a restart sees no resize](bug-resize-after-paused-restart.md)
 - [A guest missed a resize during its pause](bug-resize-during-queue-stop.md)
 - [A restart during a queue's stop hung the guest](bug-restart-during-queue-stop-hangs-guest.md)
-- [A node's restart forgets its known corrupt blocks (open)](bug-restart-forgets-corrupt-blocks.md)
+- [A node's restart forgot its known corrupt blocks](bug-restart-forgets-corrupt-blocks.md)
 - [A node's restart under 2,000 clients breaks the budgets](bug-restart-storm-widens-tail.md)
 - [A restore adopted members that a salvage had discarded](bug-restore-adopts-replica-discarded-by-salvage.md)
 - [A restore cancelled drains](bug-restore-cancels-drain.md)
@@ -313,6 +324,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A former shard's disk was overwritten although it had other data](bug-reused-disk-is-formatted.md)
 - [A revoked token committed an attach](bug-revoked-token-commits-attach.md)
 - [Deleting a temporary snapshot dropped the bitmaps of older ones](bug-rollback-drops-dirty-bitmap.md)
+- [A rollback grants a pending increase](bug-rollback-grants-pending-reservation.md)
 - [Snapshots from before a rollback could not be salvaged](bug-salvage-omits-predecessor.md)
 - [Scattered trims were not counted as checkpoint work](bug-scattered-trims-fill-the-log.md)
 - [A second restore ignored effects that had been rotated away](bug-second-restore-ignores-rotated-effects.md)
@@ -325,12 +337,14 @@ Each entry is named after the first script or test that showed its bug.
 - [An attached snapshot kept the caps from its attach](bug-snapshot-export-ignores-lowered-cap.md)
 - [A snapshot lacked a dead client's writes](bug-snapshot-misses-dead-client-writes.md)
 - [Snapshots overbooked a store that was offline](bug-snapshot-overbooks-offline-store.md)
+- [A snapshot's read fails although a stale replica has the block](bug-snapshot-read-fails-with-stale-replica.md)
 - [An attached snapshot could not fail over without a controller](bug-snapshot-reader-waits-for-controller.md)
 - [A snapshot rotation without heartbeats stopped a volume](bug-snapshot-rotation-hangs-volume-without-heartbeats.md)
 - [Rotating snapshots kept the scrubber from finishing](bug-snapshot-rotation-stalls-scrubber.md)
 - [The controller accepted any sequence for a snapshot](bug-snapshot-sequence-of-later-lease.md)
 - [The roles of a live migration were lost or reversed](bug-source-loses-role.md)
 - [A split write outlived its migration](bug-split-write-outlives-migration.md)
+- [The remedy for stale memory overwrote a guest's second disk](bug-stale-memory-remedy-overwrites-second-disk.md)
 - [The error for a stale read never ended](bug-stale-read-error-is-permanent.md)
 - [NBD requests waited for memory without limit](bug-stalled-exports-block-large-requests.md)
 - [One volume's client took all TCP connections of the agent](bug-stalled-tcp-clients-exhaust-gateway.md)
@@ -338,21 +352,25 @@ Each entry is named after the first script or test that showed its bug.
 - [Repairs that could not progress blocked the others](bug-stuck-repairs-hold-all-leases.md)
 - [One waiting read made the library refuse all other requests](bug-stuck-request-refuses-all.md)
 - [The holder guessed when a member was gone for good](bug-swapped-disks-count-as-lost.md)
-- [A takeover reports an intact member as lost (open)](bug-takeover-reports-intact-member-lost.md)
+- [A takeover misjudges an abandoned member](bug-takeover-reports-intact-member-lost.md)
 - [A takeover waits for one absent node although nothing has restarted](bug-takeover-waits-for-new-member.md)
 - [A lost TCP packet delays a failover to 0.85 s](bug-tcp-stall-delays-failover.md)
 - [One tenant's updates starved the rebuilds](bug-tenant-updates-starve-rebuild.md)
 - [One node with a throttled link stalls requests for over 10 s](bug-throttled-node-stalls-requests.md)
+- [Appends on a timer got `busy` on idle shards](bug-timer-appends-get-busy.md)
+- [A program that polled on a timer got no completions](bug-timer-poll-stalls-volume.md)
 - [A read error was taken for the loss of blocks](bug-transient-read-error-discards-map.md)
 - [Background work that no volume is charged for](bug-uncharged-background-work.md)
 - [An upgraded cluster kept host tokens that attached every volume](bug-unlimited-host-tokens-after-upgrade.md)
+- [Unreadable superblocks hid a failing disk](bug-unreadable-superblocks-hide-failing-disk.md)
 - [Two unreadable superblocks stalled a checkpoint for ever](bug-unreadable-superblocks-stall-checkpoint.md)
 - [An agent that served nothing counted as healthy](bug-unresumed-export-counts-as-healthy.md)
 - [A disk that could be read but not written blocked a takeover for ever](bug-unwritable-disk-blocks-takeover.md)
 - [An agent dropped each lease that it could not record](bug-unwritable-state-directory.md)
 - [The upgrade from 0.1.0 fenced a volume that had been repaired](bug-upgrade-fences-repaired-volume.md)
-- [A very slow source still stalls a shard's other copies (open)](bug-very-slow-source-stalls-other-copies.md)
+- [A very slow source stalled a shard's other copies](bug-very-slow-source-stalls-other-copies.md)
 - [Waiting attaches blocked every command of the agent](bug-waiting-attaches-block-agent-commands.md)
 - [Tests that had become weaker](bug-weakened-tests.md)
 - [Weighted shares err by more than 10%](bug-weighted-shares-err.md)
+- [A withdrawn token became valid again](bug-withdrawn-token-becomes-valid.md)
 - [Zeroing with `NO_HOLE` was not one request](bug-zero-fill-overwrites-later-write.md)
