@@ -15,8 +15,8 @@ like that of a volume which is newer than the backup and the logs. No inventory 
 **Wrong guess.** The simulator's checker knows assignments by name, so it seemed to lack only the name `restored-ID`.
 It was right, and is unchanged.
 
-**What remains.** Such a claim still brings the record back as `restored-ID`, detached and without hosts, and the
-administrator deletes it again. Ignoring the claim would need a deletion flag in the stored record, and was not tried.
+**Later.** Such a claim still brought the record back as `restored-ID`, which
+[misled the next restore](bug-revived-predecessor-takes-lineage.md). It is now ignored.
 
 **Cost.** One record for each deleted predecessor that was ever attached, until the restore ends.
 

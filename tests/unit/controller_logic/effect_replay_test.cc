@@ -3,6 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "control_plane/controller/logic/restore/logged_volumes.h"
+#include "control_plane/controller/logic/volumes/rollback.h"
+
 namespace keel::controller {
 namespace {
 
@@ -67,6 +70,71 @@ TEST_F(SecondRestoreTest, MissingLinesFromBeforeTheFirstRestoreAreReported) {
   log.push_back({.previous_revision = kOlderBackupRevision, .revision = Revision{120}});
   replay_log();
   EXPECT_THAT(problems, IsEmpty());
+}
+
+// The first restore had no logs, so the volume was current again, and may have been written.
+TEST_F(SecondRestoreTest, RollbackInTheBackupThatTheFirstRestoreHasUndoneIsReported) {
+  write_log(std::nullopt);
+  VolumeRecord predecessor = volume;
+  const VolumeRecord successor = split_lineage(predecessor, VolumeId{2}, "request");
+  for (const bool has_predecessor : {true, false}) {
+    Records backup{{get_record_key(successor), successor}};
+    if (has_predecessor) backup[get_record_key(predecessor)] = predecessor;
+    RestoredRecords records{backup, kBackupRevision};
+    EXPECT_THAT(replay_effects(log, records).problems,
+                ElementsAre(HasSubstr("has undone a rollback")));
+    // Nothing has changed the volume since the first restore.
+    RestoredRecords unchanged_records{backup, kBackupRevision};
+    EXPECT_THAT(replay_effects({log.front()}, unchanged_records).problems, IsEmpty());
+  }
+}
+
+TEST_F(SecondRestoreTest, PredecessorThatAClaimHasBroughtBackIsNotCurrent) {
+  VolumeRecord claimed = volume;
+  const VolumeRecord successor = split_lineage(claimed, VolumeId{2}, "request");
+  claimed.name = "restored-1";
+  claimed.lineage.reset();
+  RestoredRecords records{
+      {{get_record_key(successor), successor}, {get_record_key(claimed), claimed}},
+      kBackupRevision};
+  EXPECT_EQ(records.find_current_volume(kVolumeId, volume.tenant)->volume_id, successor.volume_id);
+
+  // Only the logs have both, and the claimed one has the later effect.
+  log = {{.revision = Revision{102},
+          .volumes = {{.state = make_logged_volume(successor, Revision{101}),
+                       .record = std::make_shared<VolumeRecord>(successor)},
+                      {.state = make_logged_volume(claimed, Revision{102})}}}};
+  RestoredRecords earlier_records{{}, kBackupRevision};
+  replay_effects(log, earlier_records);
+  EXPECT_TRUE(earlier_records.get_volumes().contains(successor.volume_id));
+}
+
+TEST(RestoredRecordsTest, NodesKeepTheSnapshotsOfAnAddedVolume) {
+  RestoredRecords records{{}, kBackupRevision};
+  records.add_volume({.volume_id = kVolumeId,
+                      .last_snapshot_id = SnapshotId{4},
+                      .snapshot_ids = {SnapshotId{2}, SnapshotId{4}}},
+                     get_successor(kBackupRevision));
+  const VolumeRecord& volume = records.get_volumes().at(kVolumeId);
+  EXPECT_THAT(volume.snapshot_ids, IsEmpty());
+  EXPECT_EQ(volume.last_snapshot_id, SnapshotId{1});
+}
+
+TEST(RestoredRecordsTest, AddedVolumeReplacesNoneWithItsRestoredName) {
+  const security::ClusterKeys keys{std::vector<std::string>{"key"}};
+  const auto make_volume = [&](const std::string& name, VolumeId volume_id) {
+    return VolumeRecord{.name = name,
+                        .volume_id = volume_id,
+                        .volume_key = keys.wrap_key({}, keys.get_newest_id())};
+  };
+  const VolumeRecord first = make_volume("a", VolumeId{2});
+  const VolumeRecord second = make_volume("restored-0000000000000001", VolumeId{3});
+  RestoredRecords records{{{get_record_key(first), first}, {get_record_key(second), second}},
+                          kBackupRevision};
+  records.add_volume(make_volume("a", kVolumeId), get_successor(kBackupRevision));
+  const Records restored = std::move(records).finish_records(keys);
+  EXPECT_EQ(std::get<VolumeRecord>(restored.at(get_record_key(second))).volume_id, VolumeId{3});
+  EXPECT_TRUE(restored.contains(get_record_key(second) + "-2"));
 }
 
 // The later backup lacks the volume, because it was deleted before that backup.

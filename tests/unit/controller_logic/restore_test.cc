@@ -357,6 +357,20 @@ TEST_F(RestoreTest, SnapshotOfTheOnlySurvivorIsListedAndKeepsItsId) {
   EXPECT_GT(state.get_volume("a").last_snapshot_id, SnapshotId{1000});
 }
 
+TEST_F(RestoreTest, LaterSnapshotGetsANameThatIsFree) {
+  restore_backup();
+  VolumeRecord volume = state.get_volume("a");
+  volume.snapshot_ids = {volume.last_snapshot_id = SnapshotId{1}};
+  SnapshotRecord recorded{volume.volume_id, SnapshotId{1}, "restored-2", "request"};
+  recorded.stripes.resize(1);
+  ASSERT_TRUE(commit_transaction({state.make_write(recorded), state.make_write(volume)}));
+  add_member(0, kReplica, 1, 10);
+  get_entry(0).snapshots = {{.snapshot_id = SnapshotId{1}, .sequence = Sequence{5}},
+                            {.snapshot_id = SnapshotId{2}, .sequence = Sequence{6}}};
+  finish_restore();
+  EXPECT_EQ(state.get_snapshots(volume.volume_id).at(SnapshotId{2}).name, "restored-2-2");
+}
+
 TEST_F(RestoreTest, OfflineShardIsAwaitedOnlyIfItMayHaveAMemberOfALastPair) {
   for (const std::uint64_t witness_view_number : {0, 1, 2, 3}) {
     restore_backup();
@@ -420,6 +434,8 @@ TEST_F(RestoreTest, FormerHolderOfADeletedPredecessorStaysFenced) {
   ASSERT_EQ(state.find_volume(former_lease.volume_id), nullptr);
   send_claim(former_lease);
   finish_restore();
+  // A record without a lineage would have the successor's lineage_id in the next restore.
+  EXPECT_EQ(state.find_volume(former_lease.volume_id), nullptr);
   const api::LeaseUpdate update = send_report(make_clean_report(former_lease, 2));
   EXPECT_TRUE(update.is_fenced);
   EXPECT_TRUE(update.grants.empty());

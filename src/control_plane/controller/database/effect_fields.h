@@ -10,6 +10,7 @@ namespace keel::api {
 KEEL_JSON_FIELDS(controller::DrainEffect, node_name, is_draining, draining_store_ids);
 KEEL_JSON_FIELDS(controller::LoggedVolumeRecord, volume_id, tenant, size_bytes, tier, qos,
                  overrides, granted_allocation, host_names, lease_epoch, attach_epoch,
-                 has_attachment_ended, holder, standby, revision, abandoned_members, is_reader);
+                 has_attachment_ended, holder, standby, revision, abandoned_members, is_reader,
+                 is_deleted);
 
 }  // namespace keel::api

@@ -10,6 +10,7 @@
 #include "control_plane/controller/logic/leases/leases.h"
 #include "control_plane/controller/logic/repair/absent_members.h"
 #include "control_plane/controller/logic/restore/logged_volumes.h"
+#include "control_plane/controller/logic/restore/restored_name.h"
 #include "control_plane/controller/logic/volumes/volume_settings.h"
 #include "keel/status.h"
 
@@ -60,9 +61,13 @@ std::optional<LineageRecord> build_lineage(const ClusterState& state, const wire
 
 // The backup may have given the name to a volume that has been deleted since.
 VolumeRecord build_volume(const Context& context, const wire::Lease& claim) {
-  const bool is_name_free = !find_name_error("volume_name", claim.volume_name) &&
-                            context.state.find_volume(claim.volume_name, claim.tenant) == nullptr;
-  const std::string restored_name = fmt::format("restored-{:016x}", to_integer(claim.volume_id));
+  const auto is_taken = [&](const std::string& name) {
+    return context.state.find_volume(name, claim.tenant) != nullptr;
+  };
+  const bool is_name_free =
+      !find_name_error("volume_name", claim.volume_name) && !is_taken(claim.volume_name);
+  const std::string restored_name =
+      choose_restored_name(api::format_volume_id(claim.volume_id), is_taken);
   return {
       .name = is_name_free ? claim.volume_name : restored_name,
       .tenant = claim.tenant,
@@ -175,6 +180,15 @@ VolumeRecord recover_volume(const Context& context, const api::HolderReport& rep
   for (StripeRecord& stripe : volume.stripes) stripe.candidate.reset();
   apply_logged_volume(logged, volume);
   return volume;
+}
+
+// Returns whether a volume without a record was deleted before the backup, or according to the
+// logs.
+bool is_deleted_volume(const ClusterState& state, const wire::Capability& capability) {
+  const auto& logged_volumes = state.get_logged_volumes();
+  const auto entry = logged_volumes.find(get_logged_volume_key(capability.volume_id));
+  return capability.issued_revision <= state.get_restore().backup_revision ||
+         (entry != logged_volumes.end() && entry->second.is_deleted.value_or(false));
 }
 
 Transaction plan_volume_recovery(const Context& context, const api::HolderReport& report) {
@@ -290,9 +304,8 @@ Transaction plan_claims(const Context& context, std::span<const api::HolderRepor
       continue;
     }
     const VolumeRecord* volume = state.find_volume(claim->volume_id);
-    // A former holder of a volume that was deleted or rolled back before the backup is fenced.
-    if (volume == nullptr && capability.issued_revision <= state.get_restore().backup_revision)
-      continue;
+    // A former holder of a deleted volume is fenced.
+    if (volume == nullptr && is_deleted_volume(state, capability)) continue;
     if (volume == nullptr) return plan_volume_recovery(context, report);
     transaction.push_back(state.make_write(apply_claim(context, report, *volume)));
   }

@@ -39,18 +39,29 @@ bool is_predecessor(const VolumeEffect& effect) {
   return effect.record && effect.record->is_predecessor();
 }
 
-// Returns the last effect of each volume, the oldest first.
+// Returns whether the backup has the volume as a predecessor, or only its successors.
+bool is_replaced_in_backup(const LoggedVolumeRecord& logged, RestoredRecords& records) {
+  if (const VolumeRecord* volume = records.find_volume(logged.volume_id, logged.tenant))
+    return volume->is_predecessor();
+  return records.find_current_volume(logged.volume_id, logged.tenant) != nullptr;
+}
+
+// Returns the last effect of each volume, the oldest first. `records` must have only the backup.
 std::vector<VolumeEffect> list_last_effects(std::vector<VolumeEffect> effects,
+                                            RestoredRecords& records,
                                             std::vector<std::string>& problems) {
   std::ranges::stable_sort(effects, {}, get_revision);
   std::map<VolumeId, VolumeEffect> last_effects;
   for (VolumeEffect& effect : effects) {
+    const bool is_first = !last_effects.contains(effect.state.volume_id);
     VolumeEffect& last = last_effects[effect.state.volume_id];
-    if (is_predecessor(last) && !is_predecessor(effect) && !effect.is_deleted) {
-      problems.push_back(
-          fmt::format("an earlier restore has undone a rollback of the volume with volume_id={}, "
-                      "which only logs from before that restore would repeat",
-                      api::format_volume_id(effect.state.volume_id)));
+    const bool is_replaced =
+        is_first ? is_replaced_in_backup(effect.state, records) : is_predecessor(last);
+    if (is_replaced && !is_predecessor(effect) && !effect.is_deleted) {
+      problems.push_back(fmt::format(
+          "an earlier restore has undone a rollback of the volume with volume_id={}, "
+          "which {} from before that restore would repeat",
+          api::format_volume_id(effect.state.volume_id), is_first ? "a backup" : "only logs"));
     }
     // An earlier restore may have lacked a resize, and data may lie beyond its size.
     std::uint64_t& granted_bytes = effect.state.granted_allocation.size_bytes;
@@ -70,7 +81,8 @@ void add_rolled_back_volumes(const std::vector<VolumeEffect>& effects, RestoredR
     if (effect.is_deleted) continue;
     if (is_predecessor(effect)) {
       records.add_volume(*effect.record, effect.state.revision);
-    } else {
+    } else if (effect.record || records.get_volumes().contains(effect.state.volume_id)) {
+      // A first volume that the backup lacks may be one that a claim has brought back.
       current_effects[effect.record ? effect.record->get_lineage_id() : effect.state.volume_id] =
           &effect;
     }
@@ -101,15 +113,16 @@ EffectReplayResult replay_effects(std::vector<Effects> log, RestoredRecords& rec
   }
 
   records.raise_generations(generations);
-  volume_effects = list_last_effects(std::move(volume_effects), result.problems);
+  volume_effects = list_last_effects(std::move(volume_effects), records, result.problems);
   add_rolled_back_volumes(volume_effects, records);
-  for (const VolumeEffect& effect : volume_effects) {
+  for (VolumeEffect& effect : volume_effects) {
     VolumeRecord* volume = records.find_volume(effect.state.volume_id, effect.state.tenant);
     if (volume != nullptr && !(effect.is_deleted && volume->is_predecessor())) {
       apply_logged_volume(effect.state, *volume);
       continue;
     }
     if (volume != nullptr) records.remove_predecessor(effect.state.volume_id);
+    if (effect.is_deleted) effect.state.is_deleted = true;
     // The logged lease_epoch fences a former holder that claims a volume without a record. No
     // holder can claim a volume that was never attached.
     if (effect.state.lease_epoch != LeaseEpoch{} || effect.state.is_reader)

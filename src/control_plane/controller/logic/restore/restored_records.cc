@@ -1,6 +1,7 @@
 #include "control_plane/controller/logic/restore/restored_records.h"
 
 #include "control_plane/controller/logic/restore/restore.h"
+#include "control_plane/controller/logic/restore/restored_name.h"
 #include "control_plane/controller/logic/volumes/rollback.h"
 
 namespace keel::controller {
@@ -24,7 +25,12 @@ RestoredRecords::RestoredRecords(Records records, Revision backup_revision)
       add_logged_volume({.volume_id = volume_id, .is_reader = true});
       continue;
     }
-    if (!volume->is_predecessor()) current_ids_[volume->get_lineage_id()] = volume_id;
+    // A claim in an earlier restore may have brought a first predecessor back without its lineage.
+    if (!volume->lineage) {
+      current_ids_.try_emplace(volume_id, volume_id);
+    } else if (!volume->is_predecessor()) {
+      current_ids_[volume->get_lineage_id()] = volume_id;
+    }
     backup_lineage_ids_.insert(volume->get_lineage_id());
     volumes_[volume_id] = std::move(*volume);
     record = std::monostate{};
@@ -62,6 +68,9 @@ void RestoredRecords::add_volume(VolumeRecord volume, Revision revision) {
     if (current != nullptr) volume.name = split_lineage(*current, volume_id, "").name;
     current_ids_[volume.get_lineage_id()] = volume_id;
   }
+  // Nodes delete the unlisted snapshots up to last_snapshot_id, and the verification may list none.
+  if (!volume.snapshot_ids.empty())
+    volume.last_snapshot_id = static_cast<SnapshotId>(to_integer(volume.snapshot_ids.front()) - 1);
   volume.snapshot_ids.clear();
   volume.is_snapshot_pending = false;
   for (StripeRecord& stripe : volume.stripes) stripe.snapshot_block_count = 0;
@@ -130,8 +139,12 @@ Records RestoredRecords::finish_records(const security::ClusterKeys& keys) && {
     if (cluster_key != nullptr)
       volume.volume_key = keys.wrap_key(volume_key, cluster_key->current_id);
     // The backup may have given the name to a volume that has been deleted or renamed since.
-    if (find_record<VolumeRecord>(records_, get_record_key(volume)) != nullptr)
-      volume.name = "restored-" + api::format_volume_id(volume.volume_id);
+    const auto is_taken = [&](const std::string& name) {
+      const std::string key = std::string{kVolumeKeyPrefix} + qualify_name(volume.tenant, name);
+      return find_record<VolumeRecord>(records_, key) != nullptr;
+    };
+    if (is_taken(volume.name))
+      volume.name = choose_restored_name(api::format_volume_id(volume.volume_id), is_taken);
     const auto added = added_revisions_.find(volume.volume_id);
     records_[get_record_key(volume)] = prepare_restored_record(
         volume, added == added_revisions_.end() ? backup_revision_ : added->second);

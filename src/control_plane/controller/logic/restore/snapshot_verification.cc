@@ -1,6 +1,7 @@
 #include "control_plane/controller/logic/restore/snapshot_verification.h"
 
-#include <fmt/format.h>
+#include "control_plane/controller/logic/restore/restored_name.h"
+#include "control_plane/controller/logic/volumes/snapshots.h"
 
 namespace keel::controller {
 namespace {
@@ -118,9 +119,13 @@ Transaction plan_snapshot_correction(const ClusterState& state, const VolumeReco
   }
   if (found.empty()) return {};
   const auto& [snapshot_id, stripes] = *found.begin();
+  const auto is_taken = [&](const std::string& name) {
+    return std::ranges::count(list_snapshot_records(state, state.get_current_volume(volume)), name,
+                              &SnapshotRecord::name) > 0;
+  };
   SnapshotRecord snapshot{.volume_id = volume.volume_id,
                           .snapshot_id = snapshot_id,
-                          .name = fmt::format("restored-{}", to_integer(snapshot_id)),
+                          .name = choose_restored_name(to_integer(snapshot_id), is_taken),
                           .size_bytes = volume.size_bytes};
   snapshot.create_request_id = get_record_key(snapshot);
   return plan_replacement(state, volume, std::move(snapshot), stripes);

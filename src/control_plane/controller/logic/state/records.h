@@ -466,6 +466,8 @@ struct LoggedVolumeRecord {
   std::vector<std::vector<wire::AbsentMember>> abandoned_members{};
   // Only volume_id is set. A restore omits a reader, and deletes its members.
   bool is_reader = false;
+  // Only the replay sets it. No claim then brings the volume back.
+  std::optional<bool> is_deleted{};
 
   bool operator==(const LoggedVolumeRecord&) const = default;
 };
