@@ -92,6 +92,38 @@ TEST(FullStoreTest, LargeTrimsOfUnwrittenSpaceLeaveTheReserveForATrimOfData) {
   EXPECT_EQ(client.run(Operation::kWrite, 0, kChunkBytes, 2).code, StatusCode::kOk);
 }
 
+// A witness lacks the earlier writes, so it cannot omit a trim where its map has no page.
+TEST(FullStoreTest, LargeTrimsOfUnwrittenSpaceSucceedOnAFullWitness) {
+  TestCluster cluster;
+  install_small_disk(cluster, wire::kWitnessSlot);
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  cluster.kill_node(1);
+  ASSERT_TRUE(client.submit(Operation::kWrite, 0, 24 * kMiB, 2).is_ok());
+  ASSERT_TRUE(cluster.loop.run_until([&] { return client.requests.back().code.has_value(); }, 60s));
+  ASSERT_EQ(client.requests.back().code, StatusCode::kNoSpace);
+  unsigned failed_count = 0;
+  for (std::uint64_t length = 4; length < 8; ++length)
+    failed_count += trim_unwritten_space(cluster, client, length * kMiB);
+  test::expect_known_issue([&] { EXPECT_EQ(failed_count, 0); });
+}
+
+// Each trim ends in a leaf of the snapshot, and frees no block.
+TEST(FullStoreTest, LargeTrimsOfASnapshotsBlocksSucceed) {
+  TestCluster cluster{16 << 20};
+  wire::Lease lease = TestCluster::make_lease(1);
+  TestClient client{cluster, lease};
+  for (std::uint64_t offset = 32 * kMiB; offset < 992 * kMiB; offset += 4 * kMiB)
+    ASSERT_EQ(client.run(Operation::kWrite, offset, 2 * kBlockBytes, 1).code, StatusCode::kOk);
+  lease.stripes.front().last_snapshot_id = SnapshotId{1};
+  lease.stripes.front().is_snapshot_pending = true;
+  client.get_volume().update_grants(lease.stripes);
+  cluster.loop.run_for(1s);
+  fill_store(client);
+  ASSERT_EQ(cluster.get_node(0).store->list_members().front()->get_snapshot_count(), 1);
+  const unsigned failed_count = trim_unwritten_space(cluster, client, 4 * kMiB);
+  test::expect_known_issue([&] { EXPECT_EQ(failed_count, 0); });
+}
+
 TEST(FullStoreTest, LargeTrimsFailWithoutAFailoverOnceTheReserveIsUsed) {
   TestCluster cluster{16 << 20};
   TestClient client{cluster, TestCluster::make_lease(1)};

@@ -178,6 +178,13 @@ TEST_F(SaturatedLinkTest, RecoveryGetsItsReservationBehindTheQueueOfManyImports)
   EXPECT_GE(iops, 1500);
 }
 
+// Each of the two syncs has at most 128 blocks in flight.
+TEST_F(SaturatedLinkTest, RecoveryGetsALargeReservationBehindTheQueueOfManyImports) {
+  const std::uint64_t iops = measure_recovery_iops(3000, /*import_count=*/24);
+  EXPECT_GE(iops, 1000);
+  test::expect_known_issue([&] { EXPECT_GE(iops, 3000); });
+}
+
 // The requests that make up for the stall exceed the arrival curve, and are bulk.
 TEST_F(SaturatedLinkTest, VolumeGetsItsReservationAfterAStallBesideImports) {
   const std::uint64_t iops = measure_lowest_iops(
