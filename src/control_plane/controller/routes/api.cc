@@ -194,8 +194,9 @@ std::string Api::report_leases(const ApiRequest& request) {
   const auto reports = decode_json<std::vector<api::HolderReport>>(request.body);
   // An active volume reports again within a second, and an idle one only after its digest changes.
   // Without a grants_revision, a stale cache could take a new lease for a deleted volume's.
+  // The holder sends a report's stripes once, and a cache without its lease would ignore them.
   const bool is_periodic = std::ranges::all_of(reports, [](const api::HolderReport& report) {
-    return report.activity && report.grants_revision != Revision{};
+    return report.activity && report.grants_revision != Revision{} && report.report.stripes.empty();
   });
   return execute_request(
       request, [&](const Context& context) { return plan_reports(context, reports); },
