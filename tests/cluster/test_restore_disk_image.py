@@ -56,6 +56,10 @@ def test_image_of_a_whole_node_is_refused(start_cluster, tmp_path, restarts_all_
 
 def test_disk_of_another_cluster_is_refused(start_cluster, tmp_path):
     other_cluster = start_cluster(tmp_path / "other", nodes=3)
+    # A store belongs to a cluster once a member list is durable, which later writes ensure.
+    other_operator = Operator(other_cluster, tmp_path / "other-backup")
+    other_operator.wait_for_member_lists(0)
+    other_operator.create_disk("other")
     other_cluster.run_dev("kill", "node-0")
     cluster = start_cluster(nodes=3)
     operator = Operator(cluster, tmp_path / "backup")

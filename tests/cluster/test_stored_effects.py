@@ -4,7 +4,24 @@ import json
 import shutil
 
 from api_client import create_token
+from harness import wait_until
 from restore_operator import Operator
+
+
+def read_last_effect_revision(cluster):
+    line = (cluster.directory / "controller-0/audit.log").read_text().splitlines()[-1]
+    return json.loads(line)["effect_revision"]
+
+
+def count_storing_nodes(cluster, revision):
+    return sum(int(path.read_text()) >= revision
+               for path in cluster.directory.glob("node-*/*.revision"))
+
+
+def has_timed_out(cluster, revision):
+    """On a stalled machine, the request returns before nodes have `revision`, and logs that."""
+    return any("is confirmed before" in line and f"effect_revision={revision}" in line
+               for line in (cluster.directory / "controller-0/log").read_text().splitlines())
 
 
 def test_logs_that_lack_a_rollback_just_before_the_loss_are_refused(start_cluster, tmp_path):
@@ -16,6 +33,9 @@ def test_logs_that_lack_a_rollback_just_before_the_loss_are_refused(start_cluste
     old_logs = [shutil.copy(path, tmp_path)
                 for path in (cluster.directory / "controller-0").glob("audit*.log")]
     cluster.run_keel("volume", "rollback", "data@first")
+    revision = read_last_effect_revision(cluster)
+    if has_timed_out(cluster, revision):
+        wait_until(lambda: count_storing_nodes(cluster, revision) >= 2, "nodes have the revision")
     operator.lose_database()
 
     operator.run_controller("restore", "--audit-log", *old_logs)
@@ -30,14 +50,8 @@ def test_two_nodes_have_the_revision_when_a_request_returns(start_cluster):
     cluster.create_volume("data", "1MiB")
     cluster.run_keel("volume", "assign", "data", "other")
     create_token(cluster, "former", role="node")
-    controller_directory = cluster.directory / "controller-0"
     for command in (["volume", "resize", "data", "--size=2MiB"],
                     ["volume", "unassign", "data", "other"], ["token", "revoke", "former"]):
         cluster.run_keel(*command)
-        revisions = [int(path.read_text()) for path in cluster.directory.glob("node-*/*.revision")]
-        line = (controller_directory / "audit.log").read_text().splitlines()[-1]
-        revision = json.loads(line)["effect_revision"]
-        # On a stalled machine, the request times out instead and says so.
-        assert sum(stored >= revision for stored in revisions) >= 2 or any(
-            "is confirmed before" in line and f"effect_revision={revision}" in line
-            for line in (controller_directory / "log").read_text().splitlines())
+        revision = read_last_effect_revision(cluster)
+        assert count_storing_nodes(cluster, revision) >= 2 or has_timed_out(cluster, revision)
