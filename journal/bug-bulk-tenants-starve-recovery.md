@@ -62,7 +62,8 @@ know the link. On a link of 20 MB/s whose spare rate is at or below recovery's r
 was 52 to 345 ms, and is 90 to 440 ms.
 
 **What remains.** A stripe and a sync each have at most 128 blocks in flight. Behind a queue of 180 ms, two syncs got 1,018
-blocks a second, whatever the reservation.
+blocks a second, whatever the reservation. `SaturatedLinkTest.RecoveryGetsALargeReservationBehindTheQueueOfManyImports` is
+expected to fail: beside 24 imports, recovery gets 2,217 of 3,000 blocks a second.
 
 **Tests.** `SaturatedLinkTest.VolumeGetsItsReservationAfterAStallBesideImports`, `DeepQueue*` and
 `RecoveryGetsItsReservationBehindTheQueueOfManyImports`.

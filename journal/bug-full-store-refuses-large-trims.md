@@ -16,6 +16,7 @@ list the writes below a trim. Each layer therefore remembers the highest sequenc
 exact sequences, so that test now turns the omission off.
 
 **What remains.** A full witness still needs the pages, and so do trims whose ends lie in a snapshot's leaves.
+`FullStoreTest.LargeTrimsOfUnwrittenSpaceSucceedOnAFullWitness` and `LargeTrimsOfASnapshotsBlocksSucceed` are expected to fail.
 
 **Cost.** The replicas' sequences of zero blocks can differ.
 
