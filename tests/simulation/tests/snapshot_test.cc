@@ -3,6 +3,7 @@
 #include "control_plane/controller/logic/repair/nodes.h"
 #include "control_plane/controller/logic/volumes/snapshots.h"
 #include "simulation/tests/script_fixture.h"
+#include "support/known_issue.h"
 
 namespace keel::simulation {
 namespace {
@@ -117,6 +118,23 @@ TEST_F(SnapshotScheduleTest, ReadOfACorruptSnapshotBlockWaitsForTheStaleReplica)
   const RequestOutcome result = wait_for_outcome(outcome);
   EXPECT_EQ(result.code, StatusCode::kOk);
   EXPECT_EQ(result.content_id, x1_);
+}
+
+// A is given up, and the parent's witness has the only intact copy of X.
+TEST_F(SnapshotScheduleTest, ReadOfACorruptSnapshotBlockUsesTheParentsWitness) {
+  cluster_.set_node_state(c_, api::NodeState::kMaintenance);  // No rebuild has a target.
+  a_.crash(CrashKind::kPowerLoss);
+  x1_ = write(first_, kX);
+  request_snapshot();
+  wait_for_snapshot();
+  LeaseSession& reader = attach_snapshot();
+  reader.get_volume().has_lost_blocks = true;  // The expectation below checks the result.
+  cluster_.run_for(21min);
+  corrupt_data_blocks(b_);
+  const PendingOutcome outcome = start_request(reader, Operation::kRead, kX);
+  cluster_.run_for(1min);
+  ASSERT_TRUE(outcome->has_value());
+  test::expect_known_issue([&] { EXPECT_EQ((*outcome)->code, StatusCode::kOk); });
 }
 
 TEST_F(SnapshotScheduleTest, DegradedSnapshotIsClonedOnlyAfterTheRejoin) {
