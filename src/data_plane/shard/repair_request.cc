@@ -76,6 +76,8 @@ void RepairRequest::collect_damaged_extents() {
     }
   }
   for (const Extent& extent : damaged_extents_) unrepaired_block_count_ += extent.block_count;
+  // If the map page loads again, copies would only unshare its blocks between the layers.
+  if (lost_range_ && local_list_.get_operation().has_temporary_error) damaged_extents_.clear();
 
   step_ = Step::kCopying;
   extent_index_ = 0;

@@ -178,6 +178,42 @@ TEST_P(MapRepairSpaceTest, RepairOfARootPageUsesNoFurtherSpace) {
 
 INSTANTIATE_TEST_SUITE_P(, MapRepairSpaceTest, testing::Values(0, 3));
 
+TEST(TemporaryMapErrorTest, SnapshotsStillShareTheirBlocksAfterTheError) {
+  constexpr std::uint64_t kSizeBytes = 8 * kMiB;
+  TestCluster cluster;
+  wire::Lease lease = TestCluster::make_lease(1);
+  TestClient client{cluster, lease};
+  client.run(Operation::kWrite, 0, kSizeBytes, 1);
+  for (int count = 0; count < 3; ++count) {
+    wire::StripeGrant& grant = lease.stripes.front();
+    grant.last_snapshot_id = get_successor(grant.last_snapshot_id);
+    grant.is_snapshot_pending = true;
+    client.get_volume().update_grants(lease.stripes);
+    cluster.loop.run_for(1s);
+  }
+  cluster.loop.run_for(40s);
+  const auto get_free_block_count = [&] {
+    return cluster.get_node(0).store->get_usage().free_block_count;
+  };
+  const std::uint64_t initial_block_count = get_free_block_count();
+  cluster.kill_node(0);
+  const std::uint64_t root_page = simulation::list_map_pages(cluster.images[0]).back();
+  std::array<std::byte, kBlockBytes> root_bytes;
+  ASSERT_TRUE(cluster.images[0].read_block(root_page, root_bytes));
+  cluster.images[0].mark_unreadable(root_page);
+  cluster.start_node(0);
+  const auto is_reported = [&] { return reports_corrupt_member(*cluster.get_node(0).shard); };
+  ASSERT_TRUE(cluster.loop.run_until(is_reported, kScrubInterval));
+  client.run(Operation::kWrite, 900 * kMiB, kBlockBytes, 2);
+  cluster.loop.run_for(10s);
+  cluster.images[0].write_block(root_page, root_bytes);
+  cluster.loop.run_for(60s);
+  const std::uint64_t added_block_count =
+      initial_block_count - std::min(initial_block_count, get_free_block_count());
+  EXPECT_LE(added_block_count, kMiB / kBlockBytes);
+  EXPECT_FALSE(is_reported());
+}
+
 TEST(ScrubTest, RateFollowsTheAmountOfData) {
   for (const std::uint64_t size_bytes : {2 * kMiB, 32 * kMiB}) {
     TestCluster cluster;
