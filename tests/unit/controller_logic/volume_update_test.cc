@@ -222,6 +222,15 @@ TEST_F(VolumeUpdateTest, RollbackKeepsAnIncreasePending) {
   });
   EXPECT_TRUE(get_info().is_update_pending);
   EXPECT_EQ(get_info().qos.reservation_iops, 1000);
+
+  // The snapshot now belongs to a predecessor, whose replicas are on the volume's stores.
+  const VolumeId successor_id = state.get_volume("a").volume_id;
+  execute_plan([&](const Context& context) {
+    return plan_rollback(context, {successor_id, lease.volume_id, snapshot_id, "second"});
+  });
+  EXPECT_NE(state.get_volume("a").volume_id, successor_id);
+  EXPECT_TRUE(get_info().is_update_pending);
+  EXPECT_EQ(get_info().qos.reservation_iops, 1000);
   repair_until([&] { return get_info().qos.reservation_iops == 100'000; });
   expect_bookings_within_capacity();
 }

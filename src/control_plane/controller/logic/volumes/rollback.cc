@@ -20,6 +20,14 @@ bool can_serve_holder(const VolumeRecord& volume) {
   });
 }
 
+// Returns whether each stripe of `successor` has its replicas on the same stores as in `volume`.
+bool has_same_replica_stores(const VolumeRecord& volume, const VolumeRecord& successor) {
+  const auto get_store_ids = [](const StripeRecord& stripe) {
+    return std::minmax({stripe.members[0].store_id, stripe.members[1].store_id});
+  };
+  return std::ranges::equal(volume.stripes, successor.stripes, {}, get_store_ids, get_store_ids);
+}
+
 void check_rollback(const VolumeRecord& volume, const api::RollbackRequest& request) {
   if (volume.volume_id != request.volume_id) {
     throw Error(
@@ -88,8 +96,9 @@ Transaction plan_rollback(const Context& context, const api::RollbackRequest& re
   const bool is_increase_pending = granted_iops < volume.qos.reservation_iops;
   if (is_increase_pending) placer.disallow_existing_excess();
   placer.place_clone(successor);
-  // The successor starts on the stores that have served granted_iops.
-  if (is_increase_pending && successor.interim_allocation && snapshot.volume_id == volume.volume_id)
+  // The successor keeps granted_iops if it starts on the stores that have served them.
+  if (is_increase_pending && successor.interim_allocation &&
+      (snapshot.volume_id == volume.volume_id || has_same_replica_stores(volume, successor)))
     successor.interim_allocation->reservation_iops = granted_iops;
 
   // ClusterState needs the predecessor's new key first, as for a rename.
