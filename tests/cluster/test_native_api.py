@@ -64,6 +64,19 @@ def test_program_belongs_to_the_host_of_its_token(shared_cluster):
     shared_cluster.run_keel("volume", "delete", "hosted")
 
 
+def test_program_belongs_to_the_host_that_its_unlimited_token_names(shared_cluster):
+    # Like the token of a single compute host from version 0.1.0, this one has no host_name.
+    host_name = "192.0.2.22"
+    shared_cluster.create_volume("unlimited", "1MiB")
+    host = create_token(shared_cluster, f"host@{host_name}", role="host")
+    run_program(host, "test_bin/native_api_exit", "unlimited", "abandon")
+
+    volumes = shared_cluster.query_json("host", "show", host_name)
+    assert [volume["name"] for volume in volumes] == ["unlimited"]
+    shared_cluster.run_keel("host", "release", host_name)
+    shared_cluster.run_keel("volume", "delete", "unlimited")
+
+
 def test_examples_print_the_cause_of_a_failed_attach(shared_cluster):
     for command in (["examples/write_and_read", "absent", "text"],
                     ["examples/count_zero_blocks", "absent"]):

@@ -56,15 +56,23 @@ client::VolumeOptions to_volume_options(const AttachOptions& options) {
           .bounds_latency = true};
 }
 
+// The token of a single compute host may have no host_name. Controllers derive one from its name
+// once a second host is added, and existing holders must already name that host.
+std::optional<std::string> find_host_name(const api::TokenInfo& token) {
+  if (token.host_name || token.roles != std::vector{api::Role::kHost} ||
+      !token.name.starts_with(api::kHostTokenPrefix) || token.name == api::kHostTokenPrefix)
+    return token.host_name;
+  return token.name.substr(api::kHostTokenPrefix.size());
+}
+
 // Controllers take the part after "@" for the host, which assignments name as its token does.
 std::string format_holder(const api::TokenInfo& token) {
   const std::string system_name = boost::asio::ip::host_name();
+  const std::optional<std::string> host_name = find_host_name(token);
   // The containers of one host may have the same process identifiers.
-  std::string holder =
-      fmt::format("pid-{}.{}@{}", getpid(), system_name, token.host_name.value_or(""));
-  if (token.host_name && token.host_name != system_name && holder.size() <= api::kNameBytesMax)
-    return holder;
-  return fmt::format("pid-{}@{}", getpid(), token.host_name.value_or(system_name));
+  std::string holder = fmt::format("pid-{}.{}@{}", getpid(), system_name, host_name.value_or(""));
+  if (host_name && host_name != system_name && holder.size() <= api::kNameBytesMax) return holder;
+  return fmt::format("pid-{}@{}", getpid(), host_name.value_or(system_name));
 }
 
 // The name under which a client holds its leases. Thread-safe.
