@@ -1067,6 +1067,23 @@ TEST_F(RestoreTest, LogThatLacksAChangeOfTheLastHeartbeatIntervalIsReported) {
   test::expect_known_issue([&] { EXPECT_THROW(check_log_end(state), Error); });
 }
 
+TEST_F(RestoreTest, PendingResizeIsNotGranted) {
+  const wire::Lease lease = reach_epoch();
+  VolumeRecord pending = state.get_volume("a");
+  const std::uint64_t granted_bytes = pending.size_bytes;
+  pending.interim_allocation = pending.get_granted_allocation();
+  pending.size_bytes = 2 * granted_bytes;
+  commit_transaction({state.make_write(pending)});
+  take_backup();
+  copy_effect_log();
+  restore_backup();
+  add_members_of(lease);
+  finish_restore();
+  ASSERT_EQ(state.get_volume("a").provenance, Provenance::kVerified);
+  test::expect_known_issue(
+      [&] { EXPECT_EQ(state.get_volume("a").get_granted_allocation().size_bytes, granted_bytes); });
+}
+
 TEST_F(RestoreTest, DrainContinuesAndMaintenanceEnds) {
   set_node_state(0, api::NodeState::kDraining);
   set_node_state(1, api::NodeState::kMaintenance);
