@@ -29,6 +29,10 @@ bool CoreScheduler::run_timers(TimePoint now) {
   return timers_.run_due_timers(kTimersPerPollMax);
 }
 
+void CoreScheduler::record_pause(TimePoint now) {
+  if (now - get_time() <= kStallTimeMin) has_postponed_jobs_ = false;
+}
+
 bool CoreScheduler::run_jobs() {
   if (find_runnable_job() == jobs_.end()) return false;
   is_poll_ended_ = false;

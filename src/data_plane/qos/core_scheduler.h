@@ -50,6 +50,9 @@ class CoreScheduler final : public io::Poller {
   TimePoint get_time() const { return timers_.get_time(); }
   // Returns the total time for which the core was descheduled while jobs were waiting.
   Duration get_stall_time() const { return stall_time_; }
+  // The thread leaves the core on purpose at `now`, and no completion waits to be sent. So the gap
+  // until the next poll is no stall, unless one has already occurred since the last poll's start.
+  void record_pause(TimePoint now);
 
   // Has `job` run one step, unless it is already scheduled to do so sooner.
   void schedule(Job& job, Priority priority, Duration delay = {});

@@ -181,6 +181,7 @@ struct IoContext::State {
     while (get_poll_time() < deadline && run_once(Duration::zero())) {
     }
     pause_tracker.end_call(get_poll_time());
+    engine->get_core_scheduler().record_pause(BootClock::now());
   }
 
   template <typename Condition>
@@ -371,6 +372,8 @@ bool IoContext::wait(std::chrono::nanoseconds timeout) {
   const Duration catch_up_time = state_->pause_tracker.start_call(now);
   do {
     const bool has_work = state_->run_once(state_->is_woken ? Duration::zero() : remaining);
+    // For the thread's other contexts, a sleep in this one is a pause.
+    library::PauseTracker::detect_pause(state_->get_poll_time());
     state_->finish_call(has_work ? catch_up_time : Duration::zero());
     if (std::exchange(state_->is_woken, false) || has_work) return true;
     remaining = deadline - BootClock::now();

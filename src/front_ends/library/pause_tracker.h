@@ -12,12 +12,16 @@ namespace keel::library {
 // See journal/bug-timer-poll-stalls-volume.md.
 class PauseTracker {
  public:
-  // Returns zero unless the thread has paused since this context's last call.
-  Duration start_call(TimePoint now) const {
+  static void detect_pause(TimePoint now) {
     if (const Duration pause = now - thread_poll_time_; pause >= kPauseMin) {
       thread_resume_time_ = now;
       thread_catch_up_time_ = std::min(pause / 2, kCatchUpTimeMax);
     }
+  }
+
+  // Returns zero unless the thread has paused since this context's last call.
+  Duration start_call(TimePoint now) const {
+    detect_pause(now);
     return poll_time_ < thread_resume_time_ ? thread_catch_up_time_ : Duration{};
   }
 
