@@ -239,6 +239,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A controller could not load its records from an older etcd](bug-large-page-blocks-controller-start.md)
 - [Neighbors' large reads took a skewed volume's reservation](bug-large-reads-take-shifted-reservation.md)
 - [A large vhost-user-blk write waited for other volumes](bug-large-vhost-write-waits-for-stalled-volumes.md)
+- [An abandoned attempt took effect after its command had returned](bug-late-request-takes-effect.md)
 - [An error told a host the name of a volume that was not assigned to it](bug-lease-report-leaks-volume-name.md)
 - [An agent at its descriptor limit aborted in libgcrypt](bug-libgcrypt-aborts-at-descriptor-limit.md)
 - [The library crashed its program at exit](bug-library-crashes-at-exit.md)
@@ -266,6 +267,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A pending increase waited for moves that it no longer needed](bug-pending-increase-keeps-impossible-moves.md)
 - [A pending resize and a drain waited for each other](bug-pending-resize-blocks-drain.md)
 - [A pending resize takes the space of other volumes' witnesses](bug-pending-resize-takes-witness-space.md)
+- [A second poll, or a second context, starved a program's completions](bug-poll-after-submit-starves-gate.md)
 - [`poll` consumed a `wake`](bug-poll-consumes-wake.md)
 - [A tighter tier starved the others on a client core](bug-premium-volumes-starve-lower-tier.md)
 - [One QEMU could stall or crash the agent](bug-qemu-stalls-or-crashes-agent.md)
@@ -301,6 +303,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A restore adopted members that a salvage had discarded](bug-restore-adopts-replica-discarded-by-salvage.md)
 - [A restore cancelled drains](bug-restore-cancels-drain.md)
 - [The members of an attached snapshot became orphans](bug-restore-counts-attached-snapshot-as-orphans.md)
+- [A restore without a stripe's replicas deleted snapshots](bug-restore-deletes-snapshots-of-logged-volume.md)
 - [A restore detached the volume of a host that was down](bug-restore-detaches-volume-of-silent-host.md)
 - [A restore dropped the logged state of what was newer than the backup](bug-restore-drops-assignments-of-new-volume.md)
 - [A restore dropped both members to which an unreachable holder wrote](bug-restore-drops-pair-of-unreachable-holder.md)
@@ -308,6 +311,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A restore fenced a running host that was in standby](bug-restore-fences-standby.md)
 - [A restore forgot that a takeover had given up a replica](bug-restore-forgets-abandoned-replica.md)
 - [After the loss of etcd, nodes formatted missing stores](bug-restore-formats-missing-store.md)
+- [A restore grants a pending increase](bug-restore-grants-pending-increase.md)
 - [A restore lost the drain of a store that was offline](bug-restore-loses-drain-of-offline-store.md)
 - [A restore turned an interim reservation into an override](bug-restore-makes-interim-reservation-permanent.md)
 - [A restore did not notice that its logs ended early](bug-restore-misses-end-of-logs.md)
@@ -317,16 +321,20 @@ Each entry is named after the first script or test that showed its bug.
 - [A deleted volume counted as attached after a restore](bug-restore-revives-holder-of-deleted-volume.md)
 - [A restore without logs made orphans of attached snapshots](bug-restore-without-logs-orphans-readers.md)
 - [A restored cluster accepted another cluster's store](bug-restored-cluster-accepts-foreign-store.md)
+- [A restore gave two snapshots one name](bug-restored-snapshot-name-repeats.md)
 - [A standby that detached during a restore stayed recorded](bug-restored-standby-cannot-detach.md)
 - [A sync skipped the blocks of a page that its target could not read](bug-resync-skips-blocks-after-read-error.md)
 - [A disk that returned after a restore took its node down](bug-returning-disk-takes-node-down-after-restore.md)
 - [Under load, a returning node stays degraded and live nodes count as down](bug-returning-node-under-load.md)
 - [A former shard's disk was overwritten although it had other data](bug-reused-disk-is-formatted.md)
+- [A revived predecessor replaced its successor](bug-revived-predecessor-takes-lineage.md)
 - [A revoked token committed an attach](bug-revoked-token-commits-attach.md)
 - [Deleting a temporary snapshot dropped the bitmaps of older ones](bug-rollback-drops-dirty-bitmap.md)
 - [A rollback grants a pending increase](bug-rollback-grants-pending-reservation.md)
 - [Snapshots from before a rollback could not be salvaged](bug-salvage-omits-predecessor.md)
 - [Scattered trims were not counted as checkpoint work](bug-scattered-trims-fill-the-log.md)
+- [A second compute host cuts off the first host's library programs](bug-second-host-cuts-off-library.md)
+- [A second restore hid the writes since the first](bug-second-restore-hides-writes.md)
 - [A second restore ignored effects that had been rotated away](bug-second-restore-ignores-rotated-effects.md)
 - [Several volumes that skew onto one shard miss their reservations](bug-skewed-volumes-miss-reservations.md)
 - [One disk took its node's healthy shards down](bug-slow-disk-stops-heartbeats.md)
@@ -338,16 +346,19 @@ Each entry is named after the first script or test that showed its bug.
 - [A snapshot lacked a dead client's writes](bug-snapshot-misses-dead-client-writes.md)
 - [Snapshots overbooked a store that was offline](bug-snapshot-overbooks-offline-store.md)
 - [A snapshot's read fails although a stale replica has the block](bug-snapshot-read-fails-with-stale-replica.md)
+- [A snapshot's read fails although the witness has the block](bug-snapshot-read-ignores-witness.md)
 - [An attached snapshot could not fail over without a controller](bug-snapshot-reader-waits-for-controller.md)
 - [A snapshot rotation without heartbeats stopped a volume](bug-snapshot-rotation-hangs-volume-without-heartbeats.md)
 - [Rotating snapshots kept the scrubber from finishing](bug-snapshot-rotation-stalls-scrubber.md)
 - [The controller accepted any sequence for a snapshot](bug-snapshot-sequence-of-later-lease.md)
 - [The roles of a live migration were lost or reversed](bug-source-loses-role.md)
 - [A split write outlived its migration](bug-split-write-outlives-migration.md)
+- [A controller with a stale cache dropped a holder's report](bug-stale-cache-drops-report.md)
 - [The remedy for stale memory overwrote a guest's second disk](bug-stale-memory-remedy-overwrites-second-disk.md)
 - [The error for a stale read never ended](bug-stale-read-error-is-permanent.md)
 - [NBD requests waited for memory without limit](bug-stalled-exports-block-large-requests.md)
 - [One volume's client took all TCP connections of the agent](bug-stalled-tcp-clients-exhaust-gateway.md)
+- [A volume never counts as clean after a standby's detach and a restore](bug-standby-detach-before-restore.md)
 - [An export without the lease enforced an old size](bug-standby-stale-size.md)
 - [Repairs that could not progress blocked the others](bug-stuck-repairs-hold-all-leases.md)
 - [One waiting read made the library refuse all other requests](bug-stuck-request-refuses-all.md)
@@ -359,6 +370,7 @@ Each entry is named after the first script or test that showed its bug.
 - [One node with a throttled link stalls requests for over 10 s](bug-throttled-node-stalls-requests.md)
 - [Appends on a timer got `busy` on idle shards](bug-timer-appends-get-busy.md)
 - [A program that polled on a timer got no completions](bug-timer-poll-stalls-volume.md)
+- [A temporary read error of a map page fills the store](bug-transient-map-error-fills-store.md)
 - [A read error was taken for the loss of blocks](bug-transient-read-error-discards-map.md)
 - [Background work that no volume is charged for](bug-uncharged-background-work.md)
 - [An upgraded cluster kept host tokens that attached every volume](bug-unlimited-host-tokens-after-upgrade.md)
