@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/placement/capacity.h"
 #include "control_plane/controller/logic/repair/replacement.h"
 #include "simulation/cluster/observed_store.h"
@@ -95,7 +96,10 @@ bool ProgressChecker::check_redundancy() {
   for (TrackedVolume& volume : cluster_.get_volumes()) {
     for (int count = 0;; ++count) {
       const std::string expectation = volume.name + " becomes clean, with empty witnesses";
-      const auto is_done = [&] { return has_reported_state(volume) && is_redundant(volume); };
+      const auto is_done = [&] {
+        resume_standby_of_unknown_holder(volume);
+        return has_reported_state(volume) && is_redundant(volume);
+      };
       if (!cluster_.expect_progress(expectation, is_done)) return false;
       const Comparison comparison = disk_checker_.compare_replicas(volume);
       if (comparison == Comparison::kIdentical) break;
@@ -137,6 +141,17 @@ bool ProgressChecker::execute_request(TrackedVolume& volume, const RequestSpecif
     }
     return *state == State::kSucceeded;
   });
+}
+
+// A standby asks for the lease only when it has a request. The end of a migration releases the
+// other host by its name, which a restore without logs may have lost.
+void ProgressChecker::resume_standby_of_unknown_holder(TrackedVolume& volume) {
+  const controller::LeaseRecord& lease = cluster_.get_record(volume).lease;
+  if (!lease.standby || lease.get_attachment_holder() != controller::kUnknownHolder) return;
+  for (LeaseSession* session : cluster_.list_holders(volume)) {
+    if (session->get_holder_name() == lease.standby->holder && session->get_request_count() == 0)
+      session->submit_probing_read();
+  }
 }
 
 // A holder may have failed over without reporting it. If it has crashed since, and the controller

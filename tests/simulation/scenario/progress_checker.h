@@ -30,6 +30,7 @@ class ProgressChecker {
   LeaseSession* find_or_attach_holder(TrackedVolume& volume);
   // Repeats the request until it succeeds.
   bool execute_request(TrackedVolume& volume, const RequestSpecification& request);
+  void resume_standby_of_unknown_holder(TrackedVolume& volume);
   bool has_reported_state(TrackedVolume& volume);
   bool is_idle() const;
   bool is_redundant(const TrackedVolume& volume) const;

@@ -1,6 +1,7 @@
 // An attachment outlives repairs and restores, and shares its lease with a standby.
 
 #include "control_plane/controller/logic/leases/attachments.h"
+#include "simulation/scenario/progress_checker.h"
 #include "simulation/tests/script_fixture.h"
 #include "support/known_issue.h"
 
@@ -497,6 +498,44 @@ TEST_F(MigrationTest, RestoreWithoutLogsKeepsASourceInStandbyThatReportsDuringIt
   control_plane_.get_assignments().repeat_assignments();
   EXPECT_EQ(wait_for_outcome(start_request(first_, Operation::kWrite, kX)).code, StatusCode::kOk);
   EXPECT_FALSE(get_lease().standby.value().is_source);
+}
+
+// The destination dies with the lease, and a restore without logs loses its release and its name.
+class LostReleaseTest : public MigrationTest {
+ protected:
+  void SetUp() override {
+    probe_destination();
+    control_plane_.execute([&](const auto& logic) {
+      return controller::plan_release(logic.state, destination_.get_holder_name());
+    });
+    h2_.crash(CrashKind::kPowerLoss);
+    start_restore(backup_);
+    cluster_.run_for(5s);
+    finish_restore();
+    cluster_.run_for(60s);
+    ASSERT_EQ(get_lease().get_attachment_holder(), controller::kUnknownHolder);
+    ASSERT_EQ(first_.find_attached_volume()->get_state(), VolumeState::kStandby);
+  }
+};
+
+TEST_F(LostReleaseTest, SourceTakesTheLeaseAtItsNextRequest) {
+  EXPECT_LE(measure_write(first_) / 1ms, 8000);
+  EXPECT_EQ(read(first_, kX), x1_);
+  wait_until_clean(first_);
+}
+
+TEST_F(LostReleaseTest, ReleaseOfTheUnknownHolderGivesAnIdleSourceTheLease) {
+  control_plane_.execute([](const auto& logic) {
+    return controller::plan_release(logic.state, controller::kUnknownHolder);
+  });
+  wait_until_clean(first_);
+  EXPECT_EQ(read(first_, kX), x1_);
+}
+
+TEST_F(LostReleaseTest, RedundancyCheckResumesAnIdleSource) {
+  DiskFaults disk_faults{cluster_};
+  EXPECT_TRUE(ProgressChecker(cluster_, disk_checker_, disk_faults).check_redundancy());
+  EXPECT_TRUE(first_.is_clean());
 }
 
 // The source may be dead, and its release lost with the database.
