@@ -8,12 +8,14 @@
 #include <mutex>
 #include <set>
 #include <system_error>
+#include <utility>
 
 #include "common/base/assert.h"
 #include "common/base/geometry.h"
 #include "common/base/intrusive_list.h"
 #include "common/base/object_pool.h"
 #include "common/logging/log.h"
+#include "common/reactor/file_descriptor.h"
 #include "common/reactor/thread.h"
 #include "data_plane/media/growing_device.h"
 #include "data_plane/media/request_queue.h"
@@ -66,6 +68,9 @@ class Ring : public io_uring {
   Ring& operator=(const Ring&) = delete;
   ~Ring() {
     const std::scoped_lock lock(get_mapping_mutex());
+    // liburing would close ring_fd with a raw system call. ThreadSanitizer would then report a race
+    // between this ring's epoll_ctl and another thread's next file with the same number.
+    const reactor::FileDescriptor descriptor{std::exchange(ring_fd, -1)};
     io_uring_queue_exit(this);
   }
 
