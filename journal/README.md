@@ -329,6 +329,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A former shard's disk was overwritten although it had other data](bug-reused-disk-is-formatted.md)
 - [A revived predecessor replaced its successor](bug-revived-predecessor-takes-lineage.md)
 - [A revoked token committed an attach](bug-revoked-token-commits-attach.md)
+- [ThreadSanitizer reported a race on a closed ring's descriptor](bug-ring-descriptor-race-report.md)
 - [Deleting a temporary snapshot dropped the bitmaps of older ones](bug-rollback-drops-dirty-bitmap.md)
 - [A rollback grants a pending increase](bug-rollback-grants-pending-reservation.md)
 - [Snapshots from before a rollback could not be salvaged](bug-salvage-omits-predecessor.md)
@@ -358,7 +359,7 @@ Each entry is named after the first script or test that showed its bug.
 - [The error for a stale read never ended](bug-stale-read-error-is-permanent.md)
 - [NBD requests waited for memory without limit](bug-stalled-exports-block-large-requests.md)
 - [One volume's client took all TCP connections of the agent](bug-stalled-tcp-clients-exhaust-gateway.md)
-- [A volume never counts as clean after a standby's detach and a restore](bug-standby-detach-before-restore.md)
+- [The simulator waited for an idle standby after a restore without logs](bug-standby-detach-before-restore.md)
 - [An export without the lease enforced an old size](bug-standby-stale-size.md)
 - [Repairs that could not progress blocked the others](bug-stuck-repairs-hold-all-leases.md)
 - [One waiting read made the library refuse all other requests](bug-stuck-request-refuses-all.md)
