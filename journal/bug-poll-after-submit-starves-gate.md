@@ -11,8 +11,17 @@ another context did not count as a pause of the thread.
 
 **Fix.** The end of a call tells the scheduler that the following gap is no stall, and a sleep in `wait` is a pause for the thread's
 other contexts. The first change alone left the second case with latencies of 12 s. The first script now has at most 51 ms, also with
-`--other-context`. The second script was not run again.
+`--other-context`. The second script's longest gap is 65 ms.
 
 **Cost.** One reading of the clock in each call.
 
-**Test.** None in the suite. A test with the same tick on a volume capped at 200 IOPS also passed without the fix, and was dropped.
+**What remains.** By reading, a `wait` that spins in the other context is no pause, so the first context takes one step for each tick. One run of
+that case on a loaded machine, where spinning falls back to blocking, passed with latencies of up to 452 ms.
+
+**Tests.** `TimerPollTest` runs both ticks with a real engine and real shards on simulated time, and expects 788 of 800 requests to complete.
+`SecondPollOfATickDelaysNoCompletion` completes 29 if `record_pause` does nothing, which is also a mutation.
+`WaitInAnotherContextDelaysNoCompletion` completes 144 without the call of `detect_pause` after the sleep.
+`CoreSchedulerTest.RecordedPauseIsNoStallButTheNextGapIs` and `StallBeforeARecordedPauseStillCounts` test the scheduler alone.
+
+`IoContext` reads the real clock, so the fixture repeats its calls, and no test covers the two calls in `IoContext` itself. A cluster test with the
+same tick on a volume capped at 200 IOPS also passed without the fix, and was dropped.

@@ -45,6 +45,13 @@ class TestClient final : private client::VolumeObserver {
   qos::CoreScheduler& get_core_scheduler() { return engine_->get_core_scheduler(); }
   simulation::Process& get_process() { return process_; }
 
+  // Runs one iteration in place of the process, which must be paused. Returns whether it had work.
+  bool poll() {
+    const TimePoint now = cluster_.loop.get_time();
+    const bool has_events = interface_.poll(now);
+    return engine_->poll(now) || has_events;
+  }
+
   Status submit(Operation operation, std::uint64_t offset_bytes, std::uint64_t length_bytes,
                 int fill = 0) {
     TestRequest& request = requests.emplace_back();

@@ -64,6 +64,24 @@ TEST_F(CoreSchedulerTest, DelayHoldsAJobOnlyWhileTheCoreHasOtherWork) {
   EXPECT_EQ(run_polls(5), "eeede");
 }
 
+TEST_F(CoreSchedulerTest, RecordedPauseIsNoStallButTheNextGapIs) {
+  start_job('e', kStandard, {}, /*is_endless=*/true);
+  run_polls(1);
+  scheduler_.record_pause(scheduler_.get_time() + 1ms);
+  scheduler_.poll(scheduler_.get_time() + 25ms);
+  EXPECT_EQ(scheduler_.get_stall_time(), 0ms);
+  scheduler_.poll(scheduler_.get_time() + 30ms);
+  EXPECT_EQ(scheduler_.get_stall_time(), 30ms);
+}
+
+TEST_F(CoreSchedulerTest, StallBeforeARecordedPauseStillCounts) {
+  start_job('e', kStandard, {}, /*is_endless=*/true);
+  run_polls(1);
+  scheduler_.record_pause(scheduler_.get_time() + 20ms);
+  scheduler_.poll(scheduler_.get_time() + 25ms);
+  EXPECT_EQ(scheduler_.get_stall_time(), 25ms);
+}
+
 TEST_F(CoreSchedulerTest, EndlessUrgentWorkStarvesNoPriority) {
   start_job('b', Priority::kBulk, {}, /*is_endless=*/true);
   start_job('s', kStandard, {}, /*is_endless=*/true);

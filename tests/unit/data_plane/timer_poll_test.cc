@@ -1,0 +1,92 @@
+// A library program that polls on a timer, with a real engine and real shards on simulated time.
+// IoContext reads the real clock, so the fixture repeats its use of the tracker and the scheduler.
+
+#include <gtest/gtest.h>
+
+#include "front_ends/library/pause_tracker.h"
+#include "unit/data_plane/test_client.h"
+
+namespace keel::data_plane_test {
+namespace {
+
+using library::PauseTracker;
+
+constexpr Duration kTickInterval = 25ms;
+constexpr Duration kStepTime = 10us;
+constexpr int kTickCount = 200;
+constexpr int kReadsPerTick = 4;  // 160 IOPS.
+
+class TimerPollTest : public testing::Test {
+ protected:
+  TimerPollTest() {
+    client_.get_process().set_paused(true);
+    // The thread's state may have later times, from the simulated clock of an earlier test.
+    tracker_.end_call(get_time() - 1s);
+    PauseTracker::detect_pause(get_time());
+    tracker_.end_call(get_time());
+  }
+
+  TimePoint get_time() const { return cluster_.loop.get_time(); }
+
+  bool run_step() {
+    cluster_.loop.run_for(kStepTime);
+    return client_.poll();
+  }
+
+  // Corresponds to IoContext::poll.
+  void poll_context() {
+    const bool has_work = run_step();
+    const TimePoint deadline = get_time() + tracker_.start_call(get_time());
+    while (has_work && get_time() < deadline && run_step()) {
+    }
+    tracker_.end_call(get_time());
+    client_.get_core_scheduler().record_pause(get_time());
+  }
+
+  // Corresponds to IoContext::wait on an idle context of the same thread.
+  void wait_in_other_context() {
+    other_tracker_.start_call(get_time());
+    cluster_.loop.run_for(kTickInterval);
+    PauseTracker::detect_pause(get_time());
+    other_tracker_.end_call(get_time());
+  }
+
+  void submit_reads() {
+    for (int index = 0; index < kReadsPerTick; ++index)
+      ASSERT_TRUE(client_.submit(Operation::kRead, index * kBlockBytes, kBlockBytes).is_ok());
+  }
+
+  // Only the requests of the last ticks may be pending.
+  void expect_no_backlog() const {
+    EXPECT_GE(std::ranges::count(client_.requests, StatusCode::kOk, &TestRequest::code),
+              (kTickCount - 3) * kReadsPerTick);
+  }
+
+  TestCluster cluster_;
+  TestClient client_{cluster_,
+                     TestCluster::make_lease(1, {.reservation_iops = 250, .limit_iops = 1000})};
+  PauseTracker tracker_;
+  PauseTracker other_tracker_;
+};
+
+TEST_F(TimerPollTest, SecondPollOfATickDelaysNoCompletion) {
+  for (int tick = 0; tick < kTickCount; ++tick) {
+    poll_context();
+    ASSERT_NO_FATAL_FAILURE(submit_reads());
+    poll_context();
+    cluster_.loop.run_for(kTickInterval);
+  }
+  expect_no_backlog();
+}
+
+TEST_F(TimerPollTest, WaitInAnotherContextDelaysNoCompletion) {
+  for (int tick = 0; tick < kTickCount; ++tick) {
+    ASSERT_NO_FATAL_FAILURE(submit_reads());
+    poll_context();
+    wait_in_other_context();
+  }
+  expect_no_backlog();
+}
+
+}  // namespace
+}  // namespace keel::data_plane_test
