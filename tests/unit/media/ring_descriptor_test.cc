@@ -16,9 +16,9 @@ namespace {
 // memfd_create, so it keeps the accesses of a number's previous owner unless it saw the close.
 std::vector<int> list_unused_descriptors() {
   std::vector<reactor::FileDescriptor> files;
-  std::vector<int> descriptors;
-  for (int count = 0; count < 16; ++count)
-    descriptors.push_back(files.emplace_back(memfd_create("unused", MFD_CLOEXEC)).get());
+  std::vector<int> descriptors(16);
+  for (int& descriptor : descriptors)
+    descriptor = files.emplace_back(memfd_create("unused", MFD_CLOEXEC)).get();
   return descriptors;
 }
 
