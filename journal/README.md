@@ -370,6 +370,8 @@ Each entry is named after the first script or test that showed its bug.
 - [One tenant's updates starved the rebuilds](bug-tenant-updates-starve-rebuild.md)
 - [One node with a throttled link stalls requests for over 10 s](bug-throttled-node-stalls-requests.md)
 - [Appends on a timer got `busy` on idle shards](bug-timer-appends-get-busy.md)
+- [A program that polls on a timer fails over late](bug-timer-poll-delays-failover.md)
+- [A program that polls on a timer cannot reach its cap](bug-timer-poll-misses-reservation-near-cap.md)
 - [A program that polled on a timer got no completions](bug-timer-poll-stalls-volume.md)
 - [A temporary read error of a map page fills the store](bug-transient-map-error-fills-store.md)
 - [A read error was taken for the loss of blocks](bug-transient-read-error-discards-map.md)

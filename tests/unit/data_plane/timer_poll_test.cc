@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "front_ends/library/pause_tracker.h"
+#include "support/known_issue.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -56,6 +57,18 @@ class TimerPollTest : public testing::Test {
       ASSERT_TRUE(client_.submit(Operation::kRead, index * kBlockBytes, kBlockBytes).is_ok());
   }
 
+  // Returns the latency of a write, during which the program polls once in each tick.
+  Duration measure_write(Duration tick_interval) {
+    const TimePoint start_time = get_time();
+    EXPECT_TRUE(client_.submit(Operation::kWrite, 0, kBlockBytes, 1).is_ok());
+    for (int tick = 0; tick < kTickCount && !client_.requests.back().code; ++tick) {
+      cluster_.loop.run_for(tick_interval);
+      poll_context();
+    }
+    EXPECT_EQ(client_.requests.back().code, StatusCode::kOk);
+    return get_time() - start_time;
+  }
+
   // Only the requests of the last ticks may be pending.
   void expect_no_backlog() const {
     EXPECT_GE(std::ranges::count(client_.requests, StatusCode::kOk, &TestRequest::code),
@@ -86,6 +99,33 @@ TEST_F(TimerPollTest, WaitInAnotherContextDelaysNoCompletion) {
     wait_in_other_context();
   }
   expect_no_backlog();
+}
+
+TEST_F(TimerPollTest, SilentNodeDelaysAWriteByAFewTicks) {
+  constexpr Duration kLongTickInterval = 250ms;
+  // The estimate of the round trip comes to include the tick.
+  Duration normal_latency{};
+  for (int count = 0; count < 40; ++count) normal_latency = measure_write(kLongTickInterval);
+  cluster_.get_node(0).process.set_paused(true);
+  const Duration delay = measure_write(kLongTickInterval) - normal_latency;
+  // The failure timeout, and a tick for each round trip of the failover.
+  test::expect_known_issue([&] { EXPECT_LE(delay / 1ms, (100ms + 4 * kLongTickInterval) / 1ms); });
+}
+
+TEST_F(TimerPollTest, VolumeWhoseCapIsItsReservationGetsIt) {
+  constexpr Duration kLongTickInterval = 50ms;
+  constexpr int kRequestsPerTick = 40;  // 800 IOPS.
+  client_.get_volume().update_grants(
+      TestCluster::make_lease(1, {.reservation_iops = 1000, .limit_iops = 1000}).stripes);
+  for (int tick = 0; tick < kTickCount; ++tick) {
+    for (int index = 0; index < kRequestsPerTick; ++index)
+      std::ignore = client_.submit(Operation::kRead, index * kBlockBytes, kBlockBytes);
+    poll_context();
+    cluster_.loop.run_for(kLongTickInterval);
+  }
+  const auto count = std::ranges::count(client_.requests, StatusCode::kOk, &TestRequest::code);
+  ASSERT_GT(count, kTickCount);
+  test::expect_known_issue([&] { EXPECT_GE(count, (kTickCount - 3) * kRequestsPerTick); });
 }
 
 }  // namespace
