@@ -18,6 +18,18 @@ exact sequences, so that test now turns the omission off.
 **What remains.** A full witness still needs the pages, and so do trims whose ends lie in a snapshot's leaves.
 `FullStoreTest.LargeTrimsOfUnwrittenSpaceSucceedOnAFullWitness` and `LargeTrimsOfASnapshotsBlocksSucceed` are expected to fail.
 
+**Failed attempts on the remainder.** Both were reverted.
+
+- The witness omitted trims as a replica does. Then none of its test's 480 trims failed, instead of 389. But after a failover, the stale replica returned
+  the old data of 46 blocks whose trims had been acknowledged. `FullStoreTest.LargeTrimsOnAFullWitnessReachTheStaleReplica` now checks that.
+- The fixed reserve was doubled. The failures fell only from 389 to 380 on the witness, and from 38 to 30 of 120 with the snapshot. It also lowers every store's capacity.
+
+Such a trim changes what a block reads as and frees nothing, so it must be stored, and any reserve runs out. A more compact record would need a new store format.
+
+**A failure in the script's setup.** Once, on a loaded machine, all 128 MiB were written although the replica's file system was full. Pausing that replica for 1 s
+reproduces it: the holder fails over, the witness takes the writes, and the controller moves the replica to the spare node. The full store stays at 28 MiB.
+That is the intended behavior. The failed run left no logs, so a stall is its likely cause, not a proven one.
+
 **Cost.** The replicas' sequences of zero blocks can differ.
 
 **Test.** `FullStoreTest.LargeTrimsOfUnwrittenSpaceLeaveTheReserveForATrimOfData`.

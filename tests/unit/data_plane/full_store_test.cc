@@ -107,6 +107,36 @@ TEST(FullStoreTest, LargeTrimsOfUnwrittenSpaceSucceedOnAFullWitness) {
   test::expect_known_issue([&] { EXPECT_EQ(failed_count, 0); });
 }
 
+TEST(FullStoreTest, LargeTrimsOnAFullWitnessReachTheStaleReplica) {
+  TestCluster cluster;
+  install_small_disk(cluster, wire::kWitnessSlot);
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  const auto get_offset = [](std::uint64_t index) { return (32 + 8 * index) * kMiB + kBlockBytes; };
+  for (std::uint64_t index = 0; index < 120; ++index)
+    ASSERT_EQ(client.run(Operation::kWrite, get_offset(index), kBlockBytes, 1).code,
+              StatusCode::kOk);
+  cluster.loop.run_for(2s);
+  cluster.kill_node(1);
+  ASSERT_TRUE(client.submit(Operation::kWrite, 0, 24 * kMiB, 2).is_ok());
+  ASSERT_TRUE(cluster.loop.run_until([&] { return client.requests.back().code.has_value(); }, 60s));
+  ASSERT_EQ(client.requests.back().code, StatusCode::kNoSpace);
+  trim_unwritten_space(cluster, client, 4 * kMiB);
+  std::vector<std::uint64_t> trimmed_offsets;
+  for (std::uint64_t index = 0; index < 120; ++index)
+    if (client.requests[index].code == StatusCode::kOk)
+      trimmed_offsets.push_back(get_offset(index));
+  ASSERT_FALSE(trimmed_offsets.empty());
+  cluster.loop.run_for(5s);
+
+  cluster.kill_node(0);
+  cluster.start_node(1);
+  for (const std::uint64_t offset : trimmed_offsets) {
+    const TestRequest& read = client.run(Operation::kRead, offset, kBlockBytes);
+    ASSERT_EQ(read.code, StatusCode::kOk);
+    EXPECT_TRUE(is_filled(read.bytes, 0)) << offset;
+  }
+}
+
 // Each trim ends in a leaf of the snapshot, and frees no block.
 TEST(FullStoreTest, LargeTrimsOfASnapshotsBlocksSucceed) {
   TestCluster cluster{16 << 20};
