@@ -60,7 +60,8 @@ void ReadRequest::execute() {
     if (!tail_index) return finish_with_status(Result::kBehind);
     return protocol.get_store().read_tail(*tail_index, read_);
   }
-  const Result result = source_.select_member(*session_, header_);
+  const Result result =
+      source_.select_member(*session_, header_, is_repair() ? read_.layer : Sequence{});
   if (result != Result::kOk) return finish_with_status(result);
   ++get_context().statistics.read_count;
   read_.layer = source_.select_layer(read_.layer);
@@ -71,13 +72,12 @@ void ReadRequest::send_blocks() {
   HostedMember& member = get_member();
   if (member.is_deleted()) return finish_with_status(Result::kUnknownMember);
   get_context().charge_read(get_flow(), read_, *this);
-  // Another member's repair reads all its own corrupt blocks, and needs no identifier.
-  const bool is_repair = after_sequence_ == Sequence{UINT64_MAX};
   if (header_.type != MessageType::kReadTail) {
     if (!source_.can_send(std::span{read_.blocks}.first(read_.block_count)))
       return finish_with_status(Result::kBehind);
     HostedMember& source = source_.get_member();
-    source.corrupt_blocks.record_read(read_, source.get_protocol(), !is_repair);
+    // Another member's repair reads all its own corrupt blocks, and needs no identifier.
+    source.corrupt_blocks.record_read(read_, source.get_protocol(), !is_repair());
   }
   const bool is_pull = header_.type == MessageType::kPullBlocks;
   // A witness may have dropped blocks during the read.
@@ -114,7 +114,7 @@ void ListRequest::start(const wire::Frame& frame) {
 }
 
 void ListRequest::execute() {
-  const Result result = source_.select_member(*session_, header_);
+  const Result result = source_.select_member(*session_, header_, requested_layer_);
   if (result != Result::kOk) return finish_with_status(result);
   replication::Member& protocol = source_.get_member().get_protocol();
   layer = source_.select_layer(layer);
@@ -122,7 +122,8 @@ void ListRequest::execute() {
   session_->copy_member_state(header_);
   store::MemberStore& store = protocol.get_store();
   if (header_.type == MessageType::kPullList) {
-    layer = requested_layer_ == Sequence{} ? get_successor(after_sequence) : requested_layer_;
+    layer = requested_layer_ == Sequence{} ? get_successor(after_sequence)
+                                           : source_.select_layer(requested_layer_);
     reply_.snapshot = store.select_snapshot(layer);
     if (protocol.is_witness()) {
       reply_.dropped_through =

@@ -22,6 +22,7 @@ class ReadRequest : public Request {
   bool parse_block_indexes(const wire::Frame& frame);
   void execute() override;
   void send_blocks();
+  bool is_repair() const { return after_sequence_ == Sequence{UINT64_MAX}; }
 
   StoreRead read_{*this};
   ReadSource source_;

@@ -9,11 +9,14 @@ namespace keel::shard {
 
 // The member and the layer that answer a read or a listing. That is the session's own member,
 // except for a read-only clone's request with wire::kFlagPartial: its members have no blocks unless
-// they have forked, so the parent's member in the same store answers.
+// they have forked, so the parent's member in the same store answers. The parent's witness also
+// answers the pulls of that clone's repairs, if it has the snapshot.
 class ReadSource {
  public:
   // Call it directly before the store's operation starts. Returns kOk if that may start.
-  wire::Result select_member(const Session& session, const wire::FrameHeader& header);
+  // `repair_layer` is the layer that a repair pulls from, and zero for any other request.
+  wire::Result select_member(const Session& session, const wire::FrameHeader& header,
+                             Sequence repair_layer);
 
   HostedMember& get_member() const { return *member_; }
   // Returns `own_layer` unless the parent's member answers.
@@ -33,6 +36,7 @@ class ReadSource {
 
  private:
   bool is_parent() const { return origin_sequence_ != Sequence{}; }
+  void select_repair_source(const Session& session, Sequence repair_layer);
 
   std::shared_ptr<HostedMember> member_;
   bool is_partial_ = false;

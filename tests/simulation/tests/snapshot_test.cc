@@ -3,7 +3,6 @@
 #include "control_plane/controller/logic/repair/nodes.h"
 #include "control_plane/controller/logic/volumes/snapshots.h"
 #include "simulation/tests/script_fixture.h"
-#include "support/known_issue.h"
 
 namespace keel::simulation {
 namespace {
@@ -60,6 +59,18 @@ class SnapshotScheduleTest : public ScriptFixture {
     wait_until_clean(first_);
     b_.crash(CrashKind::kPowerLoss);
     return attach_snapshot();
+  }
+
+  // A is given up. Only B and the witness have the snapshot, and its version of block X.
+  LeaseSession& attach_snapshot_with_given_up_replica() {
+    cluster_.set_node_state(c_, api::NodeState::kMaintenance);  // No rebuild has a target.
+    a_.crash(CrashKind::kPowerLoss);
+    x1_ = write(first_, kX);
+    request_snapshot();
+    wait_for_snapshot();
+    LeaseSession& reader = attach_snapshot();
+    cluster_.run_for(21min);
+    return reader;
   }
 
   // Afterwards only B and the witness have the snapshot, and its version of block X.
@@ -120,21 +131,54 @@ TEST_F(SnapshotScheduleTest, ReadOfACorruptSnapshotBlockWaitsForTheStaleReplica)
   EXPECT_EQ(result.content_id, x1_);
 }
 
-// A is given up, and the parent's witness has the only intact copy of X.
+// The parent's witness has the only intact copy of X.
 TEST_F(SnapshotScheduleTest, ReadOfACorruptSnapshotBlockUsesTheParentsWitness) {
-  cluster_.set_node_state(c_, api::NodeState::kMaintenance);  // No rebuild has a target.
-  a_.crash(CrashKind::kPowerLoss);
-  x1_ = write(first_, kX);
-  request_snapshot();
-  wait_for_snapshot();
-  LeaseSession& reader = attach_snapshot();
-  reader.get_volume().has_lost_blocks = true;  // The expectation below checks the result.
-  cluster_.run_for(21min);
+  LeaseSession& reader = attach_snapshot_with_given_up_replica();
   corrupt_data_blocks(b_);
-  const PendingOutcome outcome = start_request(reader, Operation::kRead, kX);
-  cluster_.run_for(1min);
-  ASSERT_TRUE(outcome->has_value());
-  test::expect_known_issue([&] { EXPECT_EQ((*outcome)->code, StatusCode::kOk); });
+  EXPECT_EQ(read(reader, kX), x1_);
+}
+
+TEST_F(SnapshotScheduleTest, RepairOfASnapshotBlockIgnoresTheParentsLaterWrite) {
+  LeaseSession& reader = attach_snapshot_with_given_up_replica();
+  const ContentId x2 = write(first_, kX);
+  cluster_.run_for(5s);
+  corrupt_data_blocks(b_);
+  EXPECT_EQ(read(reader, kX), x1_);
+  EXPECT_EQ(read(first_, kX), x2);
+}
+
+TEST_F(SnapshotScheduleTest, ReadOfASnapshotBlockFailsIfTheParentsWitnessIsCorruptToo) {
+  LeaseSession& reader = attach_snapshot_with_given_up_replica();
+  reader.get_volume().has_lost_blocks = volume_.has_lost_blocks = true;
+  corrupt_data_blocks(b_);
+  corrupt_data_blocks(w_);
+  EXPECT_EQ(wait_for_outcome(start_request(reader, Operation::kRead, kX)).code,
+            StatusCode::kCorrupt);
+}
+
+// The witness has only the version of Y that follows the snapshot.
+TEST_F(SnapshotScheduleTest, ReadOfASnapshotBlockFailsIfTheParentsWitnessLacksIt) {
+  write(first_, kY);
+  cluster_.run_for(5s);
+  LeaseSession& reader = attach_snapshot_with_given_up_replica();
+  reader.get_volume().has_lost_blocks = volume_.has_lost_blocks = true;
+  write(first_, kY);
+  cluster_.run_for(5s);
+  corrupt_data_blocks(b_);
+  EXPECT_EQ(wait_for_outcome(start_request(reader, Operation::kRead, kY)).code,
+            StatusCode::kCorrupt);
+  EXPECT_EQ(read(reader, kX), x1_);
+}
+
+TEST_F(SnapshotScheduleTest, ParentsWitnessRepairsOnlyItsOwnBlocksOfALostMapPage) {
+  write(first_, kY);
+  cluster_.run_for(5s);
+  LeaseSession& reader = attach_snapshot_with_given_up_replica();
+  reader.get_volume().has_lost_blocks = volume_.has_lost_blocks = true;
+  corrupt_map_and_restart(b_);
+  EXPECT_EQ(read(reader, kX), x1_);
+  EXPECT_EQ(wait_for_outcome(start_request(reader, Operation::kRead, kY)).code,
+            StatusCode::kCorrupt);
 }
 
 TEST_F(SnapshotScheduleTest, DegradedSnapshotIsClonedOnlyAfterTheRejoin) {
