@@ -3,9 +3,8 @@
 import contextlib
 import json
 import socket
-import subprocess
 
-from guest import ACCELERATOR, KERNEL_ARGUMENTS, Guest, bootstrap_image
+from guest import ACCELERATOR, KERNEL_ARGUMENTS, Guest, bootstrap_image, start_qemu
 from harness import KEEL_BINARY, wait_until
 
 IMAGE_DIRECTORY = KEEL_BINARY.parents[1] / "database-guest"
@@ -73,10 +72,7 @@ def run_virtual_machine(socket_paths, console_path, *qemu_arguments):
     for index, path in enumerate(socket_paths):
         command += ["-chardev", f"socket,id=disk{index},path={path},reconnect=1",
                     "-device", f"vhost-user-blk-pci,chardev=disk{index}"]
-    with agent, monitor, subprocess.Popen(
-            command, pass_fds=[qemu_agent.fileno(), qemu_monitor.fileno()]) as process:
-        qemu_agent.close()
-        qemu_monitor.close()
+    with agent, monitor, start_qemu(command, [qemu_agent, qemu_monitor]) as process:
         try:
             yield VirtualMachine(process, agent, monitor)
         finally:

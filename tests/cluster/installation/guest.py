@@ -20,6 +20,11 @@ IMAGE_SIZE = "2G"
 # Emulation also works where KVM is absent, or cannot run Debian's kernel. With a thread for each
 # vCPU, the kernel can hang while it patches its own code: see journal/installation.md.
 ACCELERATOR = "tcg,thread=single"
+# The guest's daemons have timeouts of seconds, so its clock must not depend on the host's load.
+# With -icount, each instruction advances the clock by 2 ns, and only idle time is real time. The
+# CPU flags speed up AES-XTS and CRC32C. See journal/bug-guest-cluster-times-out.md.
+CLUSTER_CPU_ARGUMENTS = ("-icount", "shift=1", "-smp", "1",
+                         "-cpu", "qemu64,+ssse3,+sse4.1,+sse4.2,+aes,+pclmulqdq")
 # With zstd, the initial RAM disk takes less time to create and to unpack.
 TOOL_PACKAGES = ("dbus, e2fsprogs, etcd-server, linux-image-cloud-amd64, man-db, nbd-client, "
                  "qemu-guest-agent, qemu-utils, systemd-sysv, udev, zstd")
@@ -100,12 +105,25 @@ class Guest:
         return self.wait_for_script(self.start_script(script))
 
 
+def start_qemu(command, sockets):
+    """Passes `sockets` to QEMU and closes them.
+
+    With sched_autogroup, Linux divides a CPU among sessions. In the caller's session, QEMU would
+    share one weight with every compiler and test of .ci/run.
+    """
+    process = subprocess.Popen(command, pass_fds=[item.fileno() for item in sockets],
+                               start_new_session=True)
+    for item in sockets:
+        item.close()
+    return process
+
+
 @contextlib.contextmanager
 def run_guest(root_socket_path, image_paths, console_path):
     """Boots from the NBD export at `root_socket_path`. The images are /dev/vdb and so on."""
     host_socket, qemu_socket = socket.socketpair()
     command = [
-        "qemu-system-x86_64", "-accel", ACCELERATOR, "-smp", "4", "-m", "2G",
+        "qemu-system-x86_64", "-accel", ACCELERATOR, *CLUSTER_CPU_ARGUMENTS, "-m", "2G",
         "-nodefaults", "-display", "none", "-no-reboot",
         "-kernel", IMAGE_DIRECTORY / "vmlinuz", "-initrd", IMAGE_DIRECTORY / "initrd.img",
         "-append", f"{KERNEL_ARGUMENTS} systemd.mask=etcd.service "
@@ -120,8 +138,7 @@ def run_guest(root_socket_path, image_paths, console_path):
         command += ["-blockdev",
                     f"driver=file,node-name=image{index},filename={path},cache.no-flush=on",
                     "-device", f"virtio-blk,drive=image{index}"]
-    with host_socket, subprocess.Popen(command, pass_fds=[qemu_socket.fileno()]) as qemu:
-        qemu_socket.close()
+    with host_socket, start_qemu(command, [qemu_socket]) as qemu:
         try:
             guest = Guest(host_socket)
             guest.run_script("systemctl is-system-running --wait")

@@ -31,7 +31,7 @@ class QtestGuest:
             "-machine", "memory-backend=memory",
             "-chardev", f"socket,id=disk,path={socket_path},reconnect=1",
             "-device", "vhost-user-blk-pci,chardev=disk,addr=4,num-queues=1",
-            *["-incoming", "defer"] * is_incoming)
+            *["-incoming", "defer"] * is_incoming, start_new_session=True)
         for listener in listeners:
             listener.settimeout(TIMEOUT_SECONDS)
         self.qtest, self.qmp = [listener.accept()[0].makefile("rw") for listener in listeners]

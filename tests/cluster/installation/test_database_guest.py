@@ -247,6 +247,7 @@ def test_qemu_boots_with_the_documented_commands(cluster, tmp_path):
             "-append", format_marking_kernel_arguments(protocol),
             "-serial", f"file:{tmp_path}/console"])
         run_command("bash", "-euc", script.replace("-accel kvm", options), cwd=tmp_path,
+                    start_new_session=True,
                     env=os.environ | {"KEEL_CONFIG": str(cluster.config_path),
                                       "PATH": f"{KEEL_BINARY.parent}:{os.environ['PATH']}"})
         print((tmp_path / "console").read_text(errors="replace")[-3000:])

@@ -106,18 +106,19 @@ def run_verifying_writer(guest, directory):
     guest.wait_for_script(pid)
 
 
+def create_volume(guest, name, flags):
+    """A creation needs all three nodes, which may still recover from the previous test's fault."""
+    guest.run_script(f"""
+        {ADMIN_KEEL} cluster status --wait-healthy 150
+        {ADMIN_KEEL} volume create {name} {flags} --reservation-iops 0
+        {ADMIN_KEEL} volume assign {name} 127.0.0.1""")
+
+
 @contextlib.contextmanager
 def mount_volume(guest, name, device, connect_command, mount_options="noauto"):
     """Mounts a new volume of the guest's cluster at /srv/NAME, and checks it after the body."""
+    create_volume(guest, name, "--size 64MiB --stripes 3")
     guest.run_script(f"""
-        # An emulated node can miss its heartbeats, and a creation needs all three.
-        for _ in $(seq 30); do
-          error=$({ADMIN_KEEL} volume create {name} --size 64MiB --stripes 3 \
-            --reservation-iops 0 2>&1) && break
-          [[ $error == *'with an active node that is up'* ]]
-          sleep 2
-        done
-        {ADMIN_KEEL} volume assign {name} 127.0.0.1
         uri=$(keel volume attach {name})
         socket=${{uri#*socket=}}
         modprobe nbd
@@ -195,18 +196,17 @@ def test_kernel_client_behind_qemu_nbd_survives_a_restart_of_every_daemon(guest)
 
 def test_vhost_connection_survives_a_crash_and_a_restart_of_the_agent(guest):
     """`keel bench` fails if its connection ends, and cannot finish while the nodes are stopped."""
-    guest.run_script(f"""
-        {ADMIN_KEEL} volume create guest --size 1MiB --reservation-iops 0
-        {ADMIN_KEEL} volume assign guest 127.0.0.1
+    create_volume(guest, "guest", "--size 1MiB")
+    guest.run_script("""
         socket=$(keel volume attach guest --vhost)
         systemctl kill --signal=STOP 'keel-node*'
-        echo 'group = [{{ name = "a", role = "aggressor", working_set = "64KiB", depth = 4 }}]
-          phase = [{{ name = "a", duration = "100ms" }}]' > /run/scenario.toml
+        echo 'group = [{ name = "a", role = "aggressor", working_set = "64KiB", depth = 4 }]
+          phase = [{ name = "a", duration = "100ms" }]' > /run/scenario.toml
         keel bench /run/scenario.toml --interface vhost --uri $socket &
         for command in 'kill --signal=KILL' restart; do
           # A saved session has descriptors in flight on one of the agent's sockets.
           until pid=$(systemctl show --value --property=MainPID keel-agent)
-            [[ $pid != "${{old_pid-}}" ]] && grep -qs 'scm_fds:.[1-9]' /proc/$pid/fdinfo/*
+            [[ $pid != "${old_pid-}" ]] && grep -qs 'scm_fds:.[1-9]' /proc/$pid/fdinfo/*
           do sleep 0.1; done
           systemctl $command keel-agent
           old_pid=$pid
@@ -217,9 +217,8 @@ def test_vhost_connection_survives_a_crash_and_a_restart_of_the_agent(guest):
 
 
 def test_removal_stops_the_daemons_and_keeps_the_data(guest):
+    create_volume(guest, "kept", "--size 1MiB")
     guest.run_script(f"""
-        {ADMIN_KEEL} volume create kept --size 1MiB --reservation-iops 0
-        {ADMIN_KEEL} volume assign kept 127.0.0.1
         uri=$(keel volume attach kept)
         qemu-io -f raw -c 'write -P 7 0 1M' $uri
         dpkg --purge keel
