@@ -24,4 +24,11 @@ Rejected:
 delay every failover from a crashed controller. A controller that pauses between a plan and its commit also still commits if no written record has changed, although
 the repetition may have been refused because of another record, such as a maintenance after another node's failure.
 
+**Failed attempt at the pause before the commit.** The commits that write the admission record, such as a maintenance, also required the planned revision of the key `head`, which
+every transaction writes. That passed the test, but then any heartbeat or report makes such a commit fail. With three controllers and only three nodes that sent heartbeats
+without a pause, ten changes of a node's state took 1.2 to 1.9 s instead of 0.2 to 0.3 s (three runs each, on a loaded machine). None failed, but a large cluster commits all the time, so
+a slow plan might never commit, and the other routes were still open. It was undone. A further check of the deadline only moves the window. Not built: a refusal of a repetition
+could write a fence key on which every commit with a deadline depends. That needs a new record, conditions without a write in the batches, and a limit on tenants that would void others' commits.
+
 **Tests.** `RequestDeadlineTest` and `test_late_request_changes_nothing`. `RequestDeadlineTest.AttemptWhoseConnectionIsClosedHasExpiredBeforeTheResult` is expected to fail.
+So is `LateCommitTest.AbandonedAttemptFailsAfterItsRepetitionWasRefused`, in which a proxy before etcd holds a maintenance's transaction until another controller has refused the same request.

@@ -1,3 +1,5 @@
+#include <absl/strings/escaping.h>
+
 #include <atomic>
 #include <deque>
 #include <future>
@@ -6,12 +8,16 @@
 #include "common/config/files.h"
 #include "control_plane/api/control_client.h"
 #include "control_plane/api/http_client.h"
+#include "control_plane/api/json.h"
+#include "control_plane/api/protocol.h"
 #include "control_plane/controller/controller_daemon.h"
 #include "control_plane/controller/database/database.h"
 #include "control_plane/controller/database/etcd_client.h"
 #include "control_plane/controller/database/record_codec.h"
 #include "support/control_messages.h"
 #include "support/error_matchers.h"
+#include "support/known_issue.h"
+#include "support/loopback_server.h"
 #include "unit/controller/etcd_server.h"
 
 namespace keel::controller {
@@ -370,6 +376,96 @@ TEST_F(DaemonTest, WritersOfTheAdmissionRecordTakeTurns) {
       EXPECT_LE(plan_count, 2);
     });
   }
+}
+
+// Forwards calls to etcd, except the transactions that write `held_key`. It fails those and keeps
+// the first, which etcd then gets as late as from a controller that pauses just before its commit.
+class EtcdProxy {
+ public:
+  EtcdProxy(const std::string& etcd_url, const std::string& held_key)
+      : encoded_key_(absl::Base64Escape(held_key)), client_({{etcd_url}, "", {}, 10s}) {}
+
+  std::string get_url() const { return server_.get_url(); }
+  std::optional<std::string> get_held_transaction() {
+    const std::lock_guard lock(mutex_);
+    return held_transaction_;
+  }
+
+ private:
+  http::Response forward_request(const http::Request& request) {
+    if (request.path == "/v3/kv/txn" && request.body.find(encoded_key_) != std::string::npos) {
+      const std::lock_guard lock(mutex_);
+      if (!held_transaction_) held_transaction_ = request.body;
+      return {.status = 503};
+    }
+    api::HttpRequest forwarded{request.method, request.path, request.body};
+    if (request.path != "/v3/watch") {
+      const api::HttpResponse response = client_.send_request(forwarded);
+      return {response.status == 0 ? 503 : response.status, response.body};
+    }
+    // LoopbackServer cannot stream, so each watch ends with its first events.
+    std::string messages;
+    forwarded.on_data = [&](std::string_view data) {
+      return messages.append(data).find("\"events\"") == std::string::npos ||
+             !messages.ends_with('\n');
+    };
+    client_.send_request(forwarded);
+    return {.body = messages};
+  }
+
+  const std::string encoded_key_;
+  api::HttpClient client_;
+  std::mutex mutex_;
+  std::optional<std::string> held_transaction_;
+  test::LoopbackServer server_{std::bind_front(&EtcdProxy::forward_request, this)};
+};
+
+class LateCommitTest : public DaemonTest {
+ protected:
+  LateCommitTest() { config.policy.holder_timeout = 1h; }
+};
+
+TEST_F(LateCommitTest, AbandonedAttemptFailsAfterItsRepetitionWasRefused) {
+  ControlClient& client = get_client();
+  client.create_volume({"a", kGiB});
+  const wire::Lease lease = client.attach_volume({"a", "host"});
+  client.report_leases({{make_clean_report(lease, 1)}});
+  const StoreId store_id = lease.stripes[0].capability.members[0].store_id;
+  const std::string node_name = std::ranges::find_if(nodes, [&](const api::Heartbeat& node) {
+                                  return node.stores[0].store_id == store_id;
+                                })->node_name;
+
+  EtcdProxy proxy{etcd.get_url(),
+                  fmt::format("{}{}{}", config.etcd_prefix, kNodeKeyPrefix, node_name)};
+  ControllerConfig paused_config = config;
+  paused_config.etcd_urls = {proxy.get_url()};
+  paused_config.audit_log = directory.get_path() / "audit.log";
+  paused_config.backup_directory = directory.get_path() / "backup";
+  ControllerDaemon paused{paused_config};
+  api::HttpClient paused_client{{{paused.get_url()}, "token", {}, 10s}};
+  wait_until([&] {
+    send_heartbeats();  // A controller counts a node as up once it has seen a heartbeat.
+    paused_client.send_request({.method = "POST",
+                                .path = api::kMaintainPath,
+                                .body = api::encode_json(api::NodeSelector{node_name}),
+                                .has_deadline = true});
+    return proxy.get_held_transaction().has_value();
+  });
+
+  // The stripe now depends on the node. Only the volume's record changes.
+  wire::LeaseReport report = make_clean_report(lease, 2);
+  report.stripes[0] = {.is_clean = false, .is_available = true};
+  report.stripes[0].excluded_slot = 1;
+  client.report_leases({{report}});
+  EXPECT_ERROR(client.start_maintenance(node_name), kConflict, "is not yet current");
+
+  const api::HttpResponse response =
+      api::HttpClient({{etcd.get_url()}, "", {}, 60s})
+          .send_request({"POST", "/v3/kv/txn", proxy.get_held_transaction().value()});
+  ASSERT_EQ(response.status, 200);
+  const std::vector<api::NodeInfo> infos = client.list_nodes();
+  const api::NodeState state = std::ranges::find(infos, node_name, &api::NodeInfo::name)->state;
+  test::expect_known_issue([&] { EXPECT_EQ(state, api::NodeState::kActive); });
 }
 
 }  // namespace
