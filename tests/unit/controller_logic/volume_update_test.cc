@@ -235,6 +235,43 @@ TEST_F(VolumeUpdateTest, RollbackKeepsAnIncreasePending) {
   expect_bookings_within_capacity();
 }
 
+// Each snapshot books a share of the pending size, so this rollback would lower the bookings.
+TEST_F(VolumeUpdateTest, RollbackDoesNotGrantAPendingResize) {
+  create_small_volume("a");
+  const wire::Lease lease = attach_volume();
+  for (std::uint64_t count = 1; count <= 20; ++count) {
+    execute_plan([&](const Context& context) {
+      const std::string name = fmt::format("day{}", count);
+      return plan_snapshot_creation(context, {"a", name, name}, 0);
+    });
+    wire::LeaseReport report = make_clean_report(lease, ++report_number);
+    report.stripes[0].snapshot = {
+        state.get_volume("a").last_snapshot_id, {}, Sequence{count}, 1, 1};
+    send_report(report);
+  }
+  wire::LeaseReport report = make_clean_report(lease, ++report_number);
+  report.is_releasable = true;
+  detach_volume(report);
+  for (api::Heartbeat& node : nodes) node.stores[0].capacity_bytes = 100 * kGiB;
+  add_nodes(3);
+  advance_time(1s);
+  ASSERT_EQ(update_volume({.size_bytes = 600 * kGiB}).size_bytes, kGiB);
+
+  const auto roll_back = [&] {
+    execute_plan([&](const Context& context) {
+      return plan_rollback(context, {lease.volume_id, lease.volume_id,
+                                     state.get_volume("a").last_snapshot_id, "rollback"});
+    });
+  };
+  EXPECT_ERROR(roll_back(), kConflict, "cancel it by returning to size_bytes=1073741824");
+  ASSERT_EQ(get_info().size_bytes, kGiB);
+  update_volume({.size_bytes = kGiB});
+  advance_time(1min);
+  roll_back();
+  EXPECT_NE(state.get_volume("a").volume_id, lease.volume_id);
+  expect_bookings_within_capacity();
+}
+
 TEST_F(VolumeUpdateTest, PendingGrowthTakesNoSpaceFromOtherWitnesses) {
   create_volume({.name = "neighbor", .size_bytes = 700 * kGiB, .stripe_count = 3});
   create_small_volume("a");

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "control_plane/controller/logic/placement/capacity.h"
 #include "control_plane/controller/logic/placement/placement.h"
 #include "control_plane/controller/logic/repair/replacement.h"
 #include "control_plane/controller/logic/volumes/clones.h"
@@ -59,6 +60,25 @@ void check_rollback(const VolumeRecord& volume, const api::RollbackRequest& requ
   }
 }
 
+// The successor gets its whole size at once. Admission objects only to a booking that rises, and
+// the volume's stores are already booked with a pending size.
+void check_pending_resize(const Context& context, const VolumeRecord& volume,
+                          const VolumeRecord& successor) {
+  const std::uint64_t granted_bytes = volume.get_granted_allocation().size_bytes;
+  if (granted_bytes >= volume.size_bytes) return;
+  for (const StripeRecord& stripe : successor.stripes) {
+    for (const Member& member : stripe.members) {
+      const StoreEntry& store = context.state.get_store(member.store_id);
+      if (store.booking.get_bytes() <= get_bookable_bytes(context.policy, store)) continue;
+      throw Error(StatusCode::kConflict,
+                  fmt::format("volume \"{}\" is still moving for its resize to size_bytes={}, "
+                              "which node \"{}\" cannot hold; wait for it, or cancel it by "
+                              "returning to size_bytes={}, then repeat the rollback",
+                              volume.name, volume.size_bytes, store.node_name, granted_bytes));
+    }
+  }
+}
+
 const SnapshotRecord& get_target_snapshot(const ClusterState& state,
                                           const api::RollbackRequest& request) {
   const ClusterState::SnapshotMap& snapshots = state.get_snapshots(request.snapshot_volume_id);
@@ -88,6 +108,7 @@ Transaction plan_rollback(const Context& context, const api::RollbackRequest& re
   VolumeRecord successor =
       split_lineage(predecessor, context.generate_id<VolumeId>(), *request.request_id);
   inherit_snapshot(context, snapshot, successor);
+  check_pending_resize(context, volume, successor);
   successor.lineage->base_ranges = list_base_ranges(state, *successor.origin);
   // The predecessor's space counts also if it is deleted, because nodes free it only later.
   Placer placer(context);
