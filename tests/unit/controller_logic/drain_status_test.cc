@@ -1,3 +1,4 @@
+#include "support/known_issue.h"
 #include "unit/controller_logic/planner_fixture.h"
 
 namespace keel::controller {
@@ -45,6 +46,13 @@ class RepairWaitTest : public PlannerTest {
   std::size_t get_member_node(std::uint32_t slot) const {
     return get_node_index(get_stripe().members[slot].store_id);
   }
+  // Adds a node to the failure domain of the node with node_index.
+  void add_spare_node(std::size_t node_index) {
+    const std::string domain = state.get_store(nodes[node_index].stores[0].store_id).failure_domain;
+    nodes.push_back(test::make_heartbeat(nodes.size()));
+    nodes.back().failure_domain = domain;
+    send_heartbeat(nodes.size() - 1);
+  }
 };
 
 TEST_F(RepairWaitTest, StatusNamesTheSpaceThatADrainWaitsFor) {
@@ -56,6 +64,51 @@ TEST_F(RepairWaitTest, StatusNamesTheSpaceThatADrainWaitsFor) {
   set_node_state(get_member_node(0), api::NodeState::kDraining);
   run_planner(2s);
   expect_problem("a shard with unbooked space");
+}
+
+// Only the first replica lacks a target, because the spare node of its failure domain is too small.
+TEST_F(RepairWaitTest, DrainWithoutATargetDoesNotBlockTheDrainOfAnotherMember) {
+  add_nodes(3);
+  create_small_volume("a");
+  const std::size_t waiting_index = get_member_node(0);
+  const std::size_t drained_index = get_member_node(1);
+  add_spare_node(drained_index);
+  add_spare_node(waiting_index);
+  nodes.back().stores[0].capacity_bytes = kGiB / 10;
+  advance_time(1s);
+  set_node_state(waiting_index, api::NodeState::kDraining);
+  set_node_state(drained_index, api::NodeState::kDraining);
+  repair_until([&] { return get_member_node(1) != drained_index; });
+  EXPECT_EQ(get_member_node(0), waiting_index);
+}
+
+TEST_F(RepairWaitTest, FailingDeviceWithoutATargetDoesNotBlockTheDrainOfTheWitness) {
+  add_nodes(3);
+  create_small_volume("a");
+  const std::size_t drained_index = get_member_node(wire::kWitnessSlot);
+  add_spare_node(drained_index);
+  nodes[get_member_node(0)].stores[0].has_failing_device = true;
+  advance_time(1s);
+  set_node_state(drained_index, api::NodeState::kDraining);
+  test::expect_known_issue(
+      [&] { repair_until([&] { return get_member_node(wire::kWitnessSlot) != drained_index; }); });
+}
+
+TEST_F(RepairWaitTest, DrainWithoutATargetCancelsItsObsoleteMove) {
+  add_nodes(4);
+  create_small_volume("a");
+  VolumeRecord volume = state.get_volume("a");
+  const Context context = get_context();
+  const StoreEntry* destination =
+      Placer(context).plan_move(volume, 0, 1, [](const auto&) { return true; });
+  ASSERT_NE(destination, nullptr);
+  const StoreId destination_id = destination->get_id();
+  ASSERT_TRUE(commit_transaction({state.make_write(std::move(volume))}));
+  set_node_state(get_member_node(1), api::NodeState::kDraining);
+  set_node_state(get_node_index(destination_id), api::NodeState::kMaintenance);
+  run_planner(2s);
+  EXPECT_FALSE(get_stripe().has_destination());
+  EXPECT_EQ(state.get_store(destination_id).booking.get_bytes(), 0);
 }
 
 TEST_F(RepairWaitTest, StatusNamesTheMemberThatADrainWaitsFor) {

@@ -88,6 +88,20 @@ std::optional<std::uint32_t> choose_slot(const Context& context, const StripeRec
   return best_slot;
 }
 
+// Returns the next slot whose drain has the priority of the one in `slot`. A candidate with a lower
+// priority would be obsolete at once.
+std::optional<std::uint32_t> find_next_drain_slot(const Context& context,
+                                                  const StripeRecord& stripe, std::uint32_t slot) {
+  const Priority priority = get_priority(context, stripe, slot, Urgency::kDrain);
+  while (++slot < wire::kMemberCount) {
+    const Urgency urgency = get_member_urgency(context, stripe.members[slot]);
+    if (get_priority(context, stripe, slot, urgency) == priority &&
+        can_replace(context, stripe, slot))
+      return slot;
+  }
+  return std::nullopt;
+}
+
 // A candidate keeps its progress through a short outage of any store.
 bool is_candidate_obsolete(const Context& context, const VolumeRecord& volume,
                            const StripeRecord& stripe) {
@@ -145,10 +159,9 @@ bool may_overbook_for(const Context& context, const Member& member) {
 std::optional<StripeRecord> start_replacement(const Context& context, const VolumeRecord& volume,
                                               std::size_t stripe_index, Placer& placer,
                                               const std::set<StoreId>& avoided_store_ids,
-                                              Urgency urgency_max = Urgency::kLoss) {
-  StripeRecord stripe = volume.stripes[stripe_index];
-  const std::optional<std::uint32_t> slot = choose_slot(context, stripe, urgency_max);
+                                              std::optional<std::uint32_t> slot) {
   if (!slot) return std::nullopt;
+  StripeRecord stripe = volume.stripes[stripe_index];
   Member& member = stripe.members[*slot];
   const Urgency urgency = get_member_urgency(context, member);
   std::optional<StoreId> store_id;
@@ -164,10 +177,21 @@ std::optional<StripeRecord> start_replacement(const Context& context, const Volu
     if (!store_id && !avoided_store_ids.empty())
       store_id = placer.place_replacement(volume, stripe_index, *slot, is_urgent);
   }
+  if (!store_id && !volume.interim_allocation && is_destination_obsolete(context, stripe, *slot)) {
+    member.destination.reset();
+    return stripe;
+  }
   if (!store_id && urgency == Urgency::kDrain) {
-    if (!volume.interim_allocation) return cancel_other_moves(std::move(stripe), *slot);
+    // If the stores are only busy with other copies, the drains keep their order.
+    const bool lacks_capacity = !placer.get_missing_capacity().empty();
+    std::optional<StripeRecord> changed =
+        volume.interim_allocation
+            ? start_replacement(context, volume, stripe_index, placer, avoided_store_ids,
+                                choose_slot(context, stripe, Urgency::kMove))
+            : cancel_other_moves(stripe, *slot);
+    if (changed || !lacks_capacity) return changed;
     return start_replacement(context, volume, stripe_index, placer, avoided_store_ids,
-                             Urgency::kMove);
+                             find_next_drain_slot(context, stripe, *slot));
   }
   if (!store_id) return std::nullopt;
   if (member.destination) member.destination = store_id;
@@ -262,7 +286,7 @@ std::optional<VolumeRecord> update_candidates(const Context& context, const Volu
       changed_stripe = std::move(moved);
     } else if (!stripe.candidate) {
       changed_stripe = start_replacement(context, changed ? *changed : volume, index, placer,
-                                         stalls.avoided_store_ids);
+                                         stalls.avoided_store_ids, choose_slot(context, stripe));
     } else if (is_candidate_obsolete(context, volume, stripe) ||
                stalls.member_ids.contains(stripe.candidate->member.member_id)) {
       cancel_candidate(changed_stripe.emplace(stripe));
