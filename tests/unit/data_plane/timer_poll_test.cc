@@ -45,9 +45,9 @@ class TimerPollTest : public testing::Test {
   }
 
   // Corresponds to IoContext::wait on an idle context of the same thread.
-  void wait_in_other_context() {
+  void wait_in_other_context(Duration timeout) {
     other_tracker_.start_call(get_time());
-    cluster_.loop.run_for(kTickInterval);
+    cluster_.loop.run_for(timeout);
     PauseTracker::detect_pause(get_time());
     other_tracker_.end_call(get_time());
   }
@@ -96,9 +96,19 @@ TEST_F(TimerPollTest, WaitInAnotherContextDelaysNoCompletion) {
   for (int tick = 0; tick < kTickCount; ++tick) {
     ASSERT_NO_FATAL_FAILURE(submit_reads());
     poll_context();
-    wait_in_other_context();
+    wait_in_other_context(kTickInterval);
   }
   expect_no_backlog();
+}
+
+TEST_F(TimerPollTest, ShortWaitsInOtherContextsKeepTheCatchUpTimeOfALongPause) {
+  cluster_.loop.run_for(40ms);
+  for (int count = 0; count < 2; ++count) wait_in_other_context(1ms);
+  EXPECT_EQ(tracker_.start_call(get_time()), 5ms);
+  tracker_.end_call(get_time());
+  EXPECT_EQ(tracker_.start_call(get_time()), 0ms);
+  wait_in_other_context(1ms);
+  EXPECT_EQ(tracker_.start_call(get_time()), 500us);
 }
 
 TEST_F(TimerPollTest, SilentNodeDelaysAWriteByAFewTicks) {
