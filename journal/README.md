@@ -222,6 +222,7 @@ Each entry is named after the first script or test that showed its bug.
 - [Trims of empty ranges used up a full store's reserve](bug-full-store-refuses-large-trims.md)
 - [Writes waited without limit for a full witness](bug-full-witness-blocks-writes.md)
 - [Admission sold more than a core serves within the budgets](bug-fully-booked-cluster-misses-budget.md)
+- [The test guest's cluster timed out on a loaded host](bug-guest-cluster-times-out.md)
 - [Parallel tests built the same guest image at once](bug-guest-image-has-no-lock.md)
 - [A disk that could not read half of its blocks counted as healthy](bug-half-unreadable-disk-counts-as-healthy.md)
 - [A stuck request made a handover block the guest](bug-handover-waits-for-stuck-request.md)
@@ -332,6 +333,7 @@ Each entry is named after the first script or test that showed its bug.
 - [ThreadSanitizer reported a race on a closed ring's descriptor](bug-ring-descriptor-race-report.md)
 - [Deleting a temporary snapshot dropped the bitmaps of older ones](bug-rollback-drops-dirty-bitmap.md)
 - [A rollback grants a pending increase](bug-rollback-grants-pending-reservation.md)
+- [A rollback granted a pending resize](bug-rollback-grants-pending-resize.md)
 - [Snapshots from before a rollback could not be salvaged](bug-salvage-omits-predecessor.md)
 - [Scattered trims were not counted as checkpoint work](bug-scattered-trims-fill-the-log.md)
 - [A second compute host cuts off the first host's library programs](bug-second-host-cuts-off-library.md)
@@ -385,6 +387,8 @@ Each entry is named after the first script or test that showed its bug.
 - [The upgrade from 0.1.0 fenced a volume that had been repaired](bug-upgrade-fences-repaired-volume.md)
 - [A very slow source stalled a shard's other copies](bug-very-slow-source-stalls-other-copies.md)
 - [Waiting attaches blocked every command of the agent](bug-waiting-attaches-block-agent-commands.md)
+- [A drain without a target blocked the drain of another member](bug-waiting-drain-blocks-other-drain.md)
+- [A drain without a target kept an obsolete move](bug-waiting-drain-keeps-obsolete-move.md)
 - [Tests that had become weaker](bug-weakened-tests.md)
 - [Weighted shares err by more than 10%](bug-weighted-shares-err.md)
 - [A withdrawn token became valid again](bug-withdrawn-token-becomes-valid.md)
