@@ -92,7 +92,7 @@ std::optional<wire::CorruptionId> CorruptBlocks::record_list(const store::ListOp
   return id;
 }
 
-void CorruptBlocks::add_lost_range(BlockRange range) {
+bool CorruptBlocks::add_lost_range(BlockRange range) {
   range.first_block -= range.first_block % kLostRangeBlockCount;
   range.end_block =
       divide_rounding_up(range.end_block, kLostRangeBlockCount) * kLostRangeBlockCount;
@@ -100,11 +100,12 @@ void CorruptBlocks::add_lost_range(BlockRange range) {
        known != lost_ranges_.end() && known->second <= range.end_block;
        known = lost_ranges_.erase(known)) {
     const auto [end_block, first_block] = *known;
-    if (first_block <= range.first_block && range.end_block <= end_block) return;
+    if (first_block <= range.first_block && range.end_block <= end_block) return false;
     range = {std::min(range.first_block, first_block), std::max(range.end_block, end_block)};
   }
   lost_ranges_[range.end_block] = range.first_block;
   renew_loss_id();
+  return true;
 }
 
 void CorruptBlocks::erase_lost_range(const BlockRange& range) {

@@ -46,7 +46,8 @@ class CorruptBlocks {
   void record_repair(const Extent& extent, Sequence layer);
   // After some lost blocks were repaired, the failure of the others is not yet final.
   void renew_loss_id() { loss_id_ = allocate_id(); }
-  void add_lost_range(BlockRange range);
+  // Returns false if `range` was already listed.
+  bool add_lost_range(BlockRange range);
   void erase_lost_range(const BlockRange& range);
   void erase_deleted_layers(const store::MemberStore& store);
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <set>
 
 #include "data_plane/shard/origin.h"
 #include "data_plane/shard/space_limits.h"
@@ -48,7 +49,7 @@ std::shared_ptr<HostedMember> MemberTable::open_member(MemberId member_id,
   create_if_new(member_id, capability);
   auto member = find_member(member_id);
   if (!member) return nullptr;
-  fork_from_origin(store_, member->get_store());
+  fork_member(member->get_store());
   member->ancestors = capability.ancestors;
   member->is_writable = capability.is_read_only == 0;
   read_only_member_count_ -= std::exchange(member->is_read_only, !member->is_writable) ? 1 : 0;
@@ -123,13 +124,11 @@ void MemberTable::reconcile(const MemberList& list) {
   listed_ids.reserve(records.size());
   for (const MemberRecord& record : records) {
     listed_ids.insert(record.member_id);
-    if (store_.find_member(record.member_id) == nullptr)
-      fork_from_origin(store_, store_.create_member(record));
+    if (store_.find_member(record.member_id) == nullptr) fork_member(store_.create_member(record));
   }
   // Clones come first, because this list may also delete their origins.
   if (!retentions.empty() || !deleted_member_ids || !deleted_member_ids->empty()) {
-    for (store::MemberStore* const member : store_.list_members())
-      fork_from_origin(store_, *member);
+    for (store::MemberStore* const member : store_.list_members()) fork_member(*member);
   }
   for (const auto& [member_id, retention] : retentions) {
     if (store::MemberStore* const member = store_.find_member(member_id))
@@ -263,6 +262,31 @@ void MemberTable::advance_survey(MemberSurvey& survey, std::size_t member_count_
   const TimePoint now = timers_.get_time();
   survey.activity_interval = now - std::exchange(measurement_time_, now);
   save_corrupt_blocks(survey.corrupt_member_ids);
+}
+
+void MemberTable::fork_member(store::MemberStore& member) {
+  const store::MemberStore* const parent = fork_from_origin(store_, member);
+  if (parent == nullptr) return;
+  const CorruptBlocks& blocks = find_member(parent->get_record().member_id)->corrupt_blocks;
+  for (auto range = blocks.find_lost_range(0); range;
+       range = blocks.find_lost_range(range->end_block)) {
+    report_lost_range(member.get_record().member_id, *range);
+  }
+}
+
+void MemberTable::collect_lost_ranges() {
+  for (const auto& [member_id, first_block, end_block] : store_.take_lost_ranges())
+    report_lost_range(member_id, {first_block, end_block});
+}
+
+// A checkpoint before the next survey may drop the log record of the loss, so it must save `range`.
+void MemberTable::report_lost_range(MemberId member_id, const BlockRange& range) {
+  const auto member = find_member(member_id);
+  if (!member || !member->corrupt_blocks.add_lost_range(range)) return;
+  std::set member_ids{member_id};
+  for (const store::CorruptRange& saved : store_.get_corrupt_ranges())
+    member_ids.insert(saved.member_id);
+  save_corrupt_blocks(std::vector(member_ids.begin(), member_ids.end()));
 }
 
 // Each member gets an equal share of the list. The scrubber finds the omitted blocks again.

@@ -35,6 +35,10 @@ class MemberTable {
   bool may_be_read_only(const store::MemberStore& member) const;
   // See Shard::reconcile_members.
   void reconcile(const MemberList& list);
+  // Calls fork_from_origin, and reports the parent's lost ranges for `member` too.
+  void fork_member(store::MemberStore& member);
+  // Reports the result of Store::take_lost_ranges.
+  void collect_lost_ranges();
 
   void set_serving(HostedMember& member, bool is_serving);
 
@@ -62,6 +66,7 @@ class MemberTable {
   void create_if_new(MemberId member_id, const wire::Capability& capability);
   void count_witness_blocks(HostedMember& member);
   void survey_member(const store::MemberStore& member_store, MemberSurvey& survey);
+  void report_lost_range(MemberId member_id, const BlockRange& range);
   void save_corrupt_blocks(std::span<const MemberId> member_ids);
   std::span<const store::CorruptRange> find_saved_ranges(MemberId member_id) const;
   void delete_member(MemberId member_id);

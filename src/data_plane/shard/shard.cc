@@ -44,6 +44,7 @@ class PollingShard final : public Shard, private io::SocketObserver {
     listener_->set_observer(*this);
     set_policy(context_.handshake_flow, kHandshakePolicy);
     set_recovery_budget(options.recovery_budget);
+    context_.members.collect_lost_ranges();  // Those of the replayed log.
   }
 
   // The store commits the writes that a poll has started as one group.
@@ -140,10 +141,7 @@ class PollingShard final : public Shard, private io::SocketObserver {
   Duration run_checkpoint_step() {
     context_.core.end_poll();
     context_.store.poll(context_.core.get_time());
-    for (const auto& [member_id, first_block, end_block] : context_.store.take_lost_ranges()) {
-      if (const auto member = context_.members.find_member(member_id))
-        member->corrupt_blocks.add_lost_range({first_block, end_block});
-    }
+    context_.members.collect_lost_ranges();
     return qos::CoreScheduler::kStepCost;
   }
 

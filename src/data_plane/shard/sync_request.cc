@@ -21,7 +21,7 @@ SyncRequest::SyncRequest(Session& session, const wire::FrameHeader& header)
 
 void SyncRequest::start(const wire::Frame& frame) {
   store::MemberStore& member = get_member().get_store();
-  fork_from_origin(get_context().store, member);
+  get_context().members.fork_member(member);
   // A read-only clone has no space booked for a copy, so it waits for its parent's replica.
   if (session_->capability.is_read_only != 0 && lacks_origin(member))
     return finish_with_status(Result::kBehind);
@@ -35,7 +35,7 @@ void SyncRequest::start(const wire::Frame& frame) {
 // The parent's replica may have arrived while this sync waited.
 void SyncRequest::start_first_pass() {
   has_started_pass_ = true;
-  fork_from_origin(get_context().store, get_member().get_store());
+  get_context().members.fork_member(get_member().get_store());
   replication::Member& member = get_member().get_protocol();
   member.skip_forwarded_writes(header_, body_.forwarded_range);
   start_pass(member.get_state().settled_through);
@@ -156,7 +156,7 @@ void SyncRequest::copy_extent(const Extent& extent) {
   if (extent.kind == ExtentKind::kTrim) missing_trims_.push_back(extent);
   const bool is_lost = extent.kind == ExtentKind::kLost &&
                        handle_corrupt_source(extent.first_block, source_corruption_id_);
-  if (is_lost && !get_member().get_store().merge({.extent = extent})) set_result(Result::kNoSpace);
+  if (is_lost && !merge_write({.extent = extent})) set_result(Result::kNoSpace);
 }
 
 void SyncRequest::pull_missing_blocks() {
@@ -199,7 +199,14 @@ bool SyncRequest::store_write(Write write) {
   const std::uint64_t tolerated_block_count =
       member.get_tail_block_count() + kChunkBlockCount - write.extent.get_data_block_count();
   return (may_use_reserve || !get_context().members.is_full(get_member(), tolerated_block_count)) &&
-         member.merge(std::move(write));
+         merge_write(std::move(write));
+}
+
+// The source's fault may end, so the member reports the blocks that it stores as lost by itself.
+bool SyncRequest::merge_write(Write write) {
+  const bool is_merged = get_member().get_store().merge(std::move(write));
+  get_context().members.collect_lost_ranges();
+  return is_merged;
 }
 
 }  // namespace keel::shard

@@ -36,6 +36,7 @@ class SyncRequest : public PullRequest, private CommitWaiter {
   void compare_listings();
   void copy_extent(const Extent& extent);
   void pull_missing_blocks();
+  [[nodiscard]] bool merge_write(Write write);
 
   const std::uint64_t sync_number_;
   std::optional<FamilySync> family_;  // Unless I/O waits for the sync, or the member is a witness.

@@ -47,7 +47,6 @@ struct Components {
   bool is_superblock_deferred = false;
   Chain root_chain;
   std::deque<Subtree> garbage;  // Subtrees that no map references, whose blocks are still mapped.
-  std::vector<LostRange> lost_ranges;   // See Store::take_lost_ranges.
   TimePoint page_retry_start = kNever;  // While a checkpoint repeats the read of a map page.
 
   TaskRunner runner;  // Last, because a suspended task holds pins.

@@ -260,6 +260,10 @@ void Member::apply_write(RecordType type, const StoredWrite& write, Sequence lay
     dirtied_page_count_ += target.add_write(write, type == RecordType::kRepair);
     target.merged_through = std::max(target.merged_through, write.extent.sequence);
     target.update_page_demand();
+    if (write.extent.kind == ExtentKind::kLost) {
+      context_.lost_ranges.push_back(
+          {record_.member_id, write.extent.first_block, write.extent.get_end_block()});
+    }
     if (type != RecordType::kRepair) return;
     has_new_repair_ = target.has_repairs = true;
     if (layer != kLiveLayer) layers_.select_layer(get_successor(layer)).has_repairs = true;

@@ -2,6 +2,9 @@
 
 #include <cstdint>
 #include <memory_resource>
+#include <vector>
+
+#include "data_plane/store/store.h"
 
 namespace keel::store {
 
@@ -32,6 +35,7 @@ struct MemberContext {
   std::pmr::memory_resource* memory;
   std::uint64_t checkpoint_count = 0;  // Of those started since the store was opened.
   Changes changes{};
+  std::vector<LostRange> lost_ranges{};  // See Store::take_lost_ranges.
 };
 
 }  // namespace keel::store

@@ -60,7 +60,7 @@ class DeviceStore final : public Store {
   }
   bool has_failing_device() const override { return store_.io_queue.has_failing_device(); }
   std::vector<LostRange> take_lost_ranges() override {
-    return std::exchange(store_.lost_ranges, {});
+    return std::exchange(store_.member_context.lost_ranges, {});
   }
   ScrubPosition get_scrub_position() const override { return store_.scrub_position; }
   void set_scrub_position(const ScrubPosition& position) override {

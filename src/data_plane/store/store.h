@@ -79,7 +79,7 @@ struct ScrubPosition {
   bool operator==(const ScrubPosition&) const = default;
 };
 
-// The blocks below a corrupt map page that a checkpoint has discarded.
+// The blocks below a corrupt map page that a checkpoint has discarded, or of a merged kLost extent.
 struct LostRange {
   MemberId member_id{};
   std::uint64_t first_block = 0;
@@ -161,7 +161,7 @@ class Store : public io::Poller {
   virtual std::uint64_t get_corrupt_page_count() const = 0;
   // Whether many blocks have become unreadable since the store was opened. See DeviceHealth.
   virtual bool has_failing_device() const = 0;
-  // Returns what checkpoints have lost since the last call.
+  // Returns what checkpoints and merges, including replayed ones, have lost since the last call.
   virtual std::vector<LostRange> take_lost_ranges() = 0;
   virtual ScrubPosition get_scrub_position() const = 0;
   virtual void set_scrub_position(const ScrubPosition& position) = 0;

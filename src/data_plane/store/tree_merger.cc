@@ -302,7 +302,7 @@ Task TreeMerger::merge_repaired_leaf(LeafPage& page, Key first_key) {
 
 // The page's references are unknown, so the blocks below it stay allocated.
 void TreeMerger::discard_corrupt_page(Subtree& subtree, Key first_key) {
-  store_.lost_ranges.push_back(
+  store_.member_context.lost_ranges.push_back(
       {bucket_->members[member_index_]->get_record().member_id, first_key,
        std::min(first_key + get_span(subtree.level), kStripeBlockCountMax)});
   const Address address = subtree.entry.pointer.address;
