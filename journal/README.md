@@ -277,6 +277,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A very slow device was never emptied](bug-rebalancer-ignores-very-slow-device.md)
 - [The rebalancer filled a disk that kept failing](bug-rebalancer-refills-failed-disk.md)
 - [The rebuild after a node's death failed admitted writes](bug-rebuild-fills-store.md)
+- [A rebuilt replica did not report the blocks that it had stored as lost](bug-rebuild-hides-lost-blocks.md)
 - [A rebuild took the space of a witness that nothing would free (partly fixed)](bug-rebuild-takes-needed-witness-space.md)
 - [A rebuild waited for the space of deleted snapshots](bug-rebuild-waits-for-deleted-snapshots.md)
 - [A resync exceeded the recovery limit](bug-recovery-exceeds-limit.md)
@@ -375,6 +376,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A program that polls on a timer fails over late](bug-timer-poll-delays-failover.md)
 - [A program that polls on a timer cannot reach its cap](bug-timer-poll-misses-reservation-near-cap.md)
 - [A program that polled on a timer got no completions](bug-timer-poll-stalls-volume.md)
+- [A temporary read error of data blocks fills the store](bug-transient-data-error-fills-store.md)
 - [A temporary read error of a map page fills the store](bug-transient-map-error-fills-store.md)
 - [A read error was taken for the loss of blocks](bug-transient-read-error-discards-map.md)
 - [Background work that no volume is charged for](bug-uncharged-background-work.md)
