@@ -13,7 +13,8 @@ leave, which was nothing.
 **Rejected.** Booking the present stores with the granted size would change every admission during a move, and the readmission of a
 pending increase relies on the full booking.
 
-**What remains**, by reading. That booking also keeps rebuilds and new volumes off those stores until the moves end.
+**What remains.** That booking also keeps snapshots and new volumes off those stores until the moves end. For rebuilds, see
+[the later fix](bug-pending-resize-blocks-rebuild.md).
 
 **Cost.** Eight bytes for each store.
 

@@ -228,6 +228,62 @@ TEST_F(RebuildSpaceTest, LaterCopiesLeaveRoomForTheReplicaOfAnOverbookedWitness)
   test::expect_known_issue([&] { expect_space_for_outage(); });
 }
 
+// "orders" is on the nodes 0 to 2, and "growing" on the nodes 3, 1 and 2. Node 3 is the only one
+// that can take the replica from node 0.
+class PendingResizeSpaceTest : public RebuildSpaceTest {
+ protected:
+  void SetUp() override {
+    policy.is_rebalancing = false;
+    add_nodes(4);
+    create_placed_volume("orders", 200 * kGiB, {0, 1, 2});
+    create_placed_volume("growing", kGiB, {3, 1, 2});
+  }
+  // The resize books 600 GiB on node 3, and stays pending until `leaving_slot` is on node 0.
+  void start_resize(std::uint32_t leaving_slot, std::uint64_t capacity_bytes) {
+    VolumeRecord volume = state.get_volume("growing");
+    volume.interim_allocation = volume.get_booked_allocation();
+    volume.size_bytes = 600 * kGiB;
+    volume.stripes[0].members[leaving_slot].destination = get_store(0).get_id();
+    ASSERT_TRUE(commit_transaction({state.make_write(std::move(volume))}));
+    set_capacity(3, capacity_bytes);
+  }
+  bool is_rebuilt() const {
+    return get_stripe("orders").members[0].store_id == get_store(3).get_id();
+  }
+};
+
+TEST_F(PendingResizeSpaceTest, RebuildTakesTheSpaceThatALeavingMemberNeverUses) {
+  start_resize(0, 300 * kGiB);
+  remove_first_node();
+  finish_repairs(20);
+  EXPECT_TRUE(is_rebuilt());
+  EXPECT_EQ(state.get_volume("growing").get_granted_allocation().size_bytes, kGiB);
+}
+
+TEST_F(PendingResizeSpaceTest, RebuildLeavesTheSpaceOfAMemberThatGrowsOnItsStore) {
+  start_resize(1, 700 * kGiB);
+  remove_first_node();
+  finish_repairs(20);
+  EXPECT_FALSE(is_rebuilt());
+}
+
+TEST_F(PendingResizeSpaceTest, ResizeIsNotGrantedOnAStoreThatARebuildHasFilled) {
+  start_resize(0, 700 * kGiB);
+  remove_first_node();
+  finish_repairs(20);
+  EXPECT_TRUE(is_rebuilt());
+  EXPECT_EQ(state.get_volume("growing").get_granted_allocation().size_bytes, kGiB);
+}
+
+TEST_F(PendingResizeSpaceTest, SnapshotOfAnotherVolumeIsAdmitted) {
+  create_placed_volume("neighbor", kGiB, {3, 1, 2});
+  start_resize(0, 300 * kGiB);
+  const auto plan_snapshot = [&] {
+    return plan_snapshot_creation(get_context(), {"neighbor", "daily", "snapshot"}, 0);
+  };
+  test::expect_known_issue([&] { EXPECT_NO_THROW(plan_snapshot()); });
+}
+
 TEST_F(RebuildSpaceTest, SilentDrainingNodeOverbooksOnlyAfterTheReplacementTimeout) {
   fill_nodes(5);
   set_node_state(0, api::NodeState::kDraining);

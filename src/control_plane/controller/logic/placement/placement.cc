@@ -328,17 +328,21 @@ std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
                                  has_free_iops(option, search.demand) &&
                                  is_failover_admitted(volume, stripe, slot, *option.store));
   };
+  // A rebuild may take what leaving members never use, unless its volume has a pending increase,
+  // whose moves this transaction may have cancelled.
+  const auto get_needed_bytes = [&](const Target& option) {
+    return option.get_booking().get_base_bytes() + search.demand.bytes - get_freed_bytes(option) -
+           (volume.interim_allocation ? 0 : option.store->leaving_pending_bytes);
+  };
   // A second copy matters more than the space that is booked for the witnesses of another outage.
   const auto has_space = [&](const Target& option) {
-    return option.get_booking().get_base_bytes() + search.demand.bytes - get_freed_bytes(option) <=
-           get_rebuildable_bytes(context_.policy, *option.store);
+    return get_needed_bytes(option) <= get_rebuildable_bytes(context_.policy, *option.store);
   };
   // The witnesses of this outage may need their space now. Each completed copy frees one of them,
   // so a store gives that space to only one copy at a time.
   const auto spares_witnesses = [&](const Target& option) {
-    const Booking& booking = option.get_booking();
-    return booking.get_base_bytes() + search.demand.bytes - get_freed_bytes(option) +
-               booking.get_witness_bytes({.replica_domains = {replaced_store->domain_id}}) <=
+    return get_needed_bytes(option) + option.get_booking().get_witness_bytes(
+                                          {.replica_domains = {replaced_store->domain_id}}) <=
            get_rebuildable_bytes(context_.policy, *option.store);
   };
   const bool may_overbook = is_urgent && find_target(search, is_admitted) == nullptr;
@@ -350,8 +354,7 @@ std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
     return has_space(option) && fits_copy(option) &&
            (slot == wire::kWitnessSlot || option.incoming_rebuild_count > 0 ||
             spares_witnesses(option) ||
-            option.get_booking().get_base_bytes() + search.demand.bytes - get_freed_bytes(option) +
-                    sum_retained_witness_bytes(*option.store) <=
+            get_needed_bytes(option) + sum_retained_witness_bytes(*option.store) <=
                 get_rebuildable_bytes(context_.policy, *option.store));
   };
   const auto is_ready = [&](const Target& option) {

@@ -696,8 +696,12 @@ void ClusterState::book_stripe(const VolumeRecord& volume, std::uint32_t stripe_
   });
   if (!volume.interim_allocation) return;
   for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
-    adjust_counter(stores_[stripe.members[slot].store_id].pending_bytes,
-                   get_pending_bytes(volume, stripe, slot), is_added);
+    const Member& member = stripe.members[slot];
+    StoreEntry& store = stores_[member.store_id];
+    const std::uint64_t pending_bytes = get_pending_bytes(volume, stripe, slot);
+    adjust_counter(store.pending_bytes, pending_bytes, is_added);
+    if (member.get_final_store_id() != member.store_id)
+      adjust_counter(store.leaving_pending_bytes, pending_bytes, is_added);
   }
 }
 

@@ -50,6 +50,8 @@ struct StoreEntry {
   std::set<VolumeId> queried_volume_ids;  // Its volumes with LeaseRecord::is_report_requested.
   Booking booking;
   std::uint64_t pending_bytes = 0;  // The sum of get_pending_bytes, without candidates.
+  // The part of pending_bytes whose members leave the store before their resize is granted.
+  std::uint64_t leaving_pending_bytes = 0;
   ReleasedSpace released_space;
   // The most that deleted witnesses may still hold. It counts only while the store is up, and so
   // for seconds, which needs no durable record.
