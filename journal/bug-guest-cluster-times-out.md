@@ -21,7 +21,7 @@ The duration of `test_guest.py`, on a host with a load average above 100. QEMU w
 | Before | 909 s | 4 of 8 tests failed with the symptom, in 1,125 s |
 | `-smp 1` alone | Stopped early | Heartbeats timed out at the start; stopped there |
 | `-smp 1 -icount shift=1` | 745 s | Stopped early |
-| The same with the CPU flags | 506 s | 854 s and 957 s |
+| The same with the CPU flags | 414 s, 456 s and 506 s | 854 s and 957 s; 1,137 s with two loops |
 
 **Failed attempts.** An earlier retry of the creation covered one error message of several. With `+aes` alone, the nodes restarted without
 end. SSE 4.2 without AES-NI left the calibrations at 18 s.
