@@ -267,6 +267,7 @@ Each entry is named after the first script or test that showed its bug.
 - [Two machines that paused together read old data](bug-paused-machines-read-old-data.md)
 - [A pending increase waited for moves that it no longer needed](bug-pending-increase-keeps-impossible-moves.md)
 - [A pending resize and a drain waited for each other](bug-pending-resize-blocks-drain.md)
+- [A pending resize blocked the rebuild of another volume](bug-pending-resize-blocks-rebuild.md)
 - [A pending resize takes the space of other volumes' witnesses](bug-pending-resize-takes-witness-space.md)
 - [A second poll, or a second context, starved a program's completions](bug-poll-after-submit-starves-gate.md)
 - [`poll` consumed a `wake`](bug-poll-consumes-wake.md)
