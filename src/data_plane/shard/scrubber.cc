@@ -18,6 +18,9 @@ constexpr Duration kUpdateIntervalMax = 1min;
 // Under saturation, the scrubber keeps a tenth of its rate. Admission does not book that.
 constexpr std::uint64_t kReservationDivisor = 10;
 constexpr std::uint64_t kReservationIopsMax = 1000;
+// A listing with a temporary read error is repeated at this interval, until the timeout.
+constexpr Duration kListRetryInterval = 1s;
+constexpr Duration kListRetryTimeout = 30s;
 // The checkpoint pages are few, and a restart with a corrupt one loses the store.
 constexpr Duration kCheckpointCycleMax = 1h;
 constexpr Duration kTimePerCheckpointPageMin = 1ms;
@@ -54,6 +57,11 @@ void Scrubber::verify_checkpoint_page() {
 void Scrubber::continue_pass() {
   const TimePoint now = context_.timers.get_time();
   if (now < next_operation_time_) return context_.timers.schedule(timer_, next_operation_time_);
+  if (should_repeat_listing(now)) {
+    has_listing_ = false;
+    next_operation_time_ = now + kListRetryInterval;
+    return context_.timers.schedule(timer_, next_operation_time_);
+  }
   take_listing();
   if (now >= next_update_time_) {
     next_update_time_ = now + std::min(context_.options.scrub_interval / 8, kUpdateIntervalMax);
@@ -65,6 +73,17 @@ void Scrubber::continue_pass() {
   }
   const std::uint32_t cost = start_next_operation();
   next_operation_time_ = std::max(next_operation_time_, now - kBacklogMax) + cost * time_per_block_;
+}
+
+// Consecutive failed listings share one timeout, so that a failing device cannot stop the pass.
+bool Scrubber::should_repeat_listing(TimePoint now) {
+  if (!has_listing_ || member_->is_deleted()) return false;
+  if (!list_.get_operation().has_temporary_error) {
+    list_retry_deadline_ = kNever;
+    return false;
+  }
+  list_retry_deadline_ = std::min(list_retry_deadline_, now + kListRetryTimeout);
+  return now < list_retry_deadline_;
 }
 
 void Scrubber::take_listing() {

@@ -18,6 +18,7 @@ class Scrubber {
   void verify_checkpoint_page();
 
   void continue_pass();
+  bool should_repeat_listing(TimePoint now);
   void take_listing();
   void update_rate();
   void save_position();
@@ -47,6 +48,7 @@ class Scrubber {
   // The layers after the one that this selects have only writes from after the member's selection.
   Sequence last_layer_{};
   bool has_listing_ = false;
+  TimePoint list_retry_deadline_ = kNever;  // Unless the last listing had a temporary error.
   std::deque<std::uint64_t> unread_blocks_;
   // A tail keeps acknowledged writes for as long as no holder settles them.
   std::deque<Sequence> unread_tail_sequences_;

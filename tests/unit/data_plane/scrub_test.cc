@@ -141,6 +141,61 @@ TEST_P(CorruptMapPageTest, WithoutAnotherCopyOnlyItsBlocksFailUntilTheyAreOverwr
 
 INSTANTIATE_TEST_SUITE_P(, CorruptMapPageTest, testing::Range<std::size_t>(0, kMapPageCount));
 
+// Node 0 restarts with an empty map cache, and no holder repairs it.
+class ScrubReadErrorTest : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kSizeBytes = 8 * kMiB;
+
+  ScrubReadErrorTest() {
+    TestClient{cluster_, TestCluster::make_lease(1)}.run(Operation::kWrite, 0, 2 * kMiB, 1);
+    TestClient{cluster_, TestCluster::make_lease(1, {}, LeaseEpoch{1}, VolumeId{2})}.run(
+        Operation::kWrite, 0, kSizeBytes, 1);
+    cluster_.loop.run_for(40s);
+    restart_node();
+    wait_for_passes(1);
+    cluster_.loop.run_for(14s);  // The scrubber saves a position in the first volume.
+  }
+
+  void restart_node() {
+    cluster_.kill_node(0);
+    cluster_.start_node(0);
+  }
+
+  auto get_statistics() { return cluster_.get_node(0).shard->get_statistics(); }
+
+  void wait_for_passes(std::uint64_t pass_count) {
+    ASSERT_TRUE(cluster_.loop.run_until(
+        [&] { return get_statistics().scrub_pass_count >= pass_count; }, 3 * kScrubInterval));
+  }
+
+  TestCluster cluster_;
+};
+
+TEST_F(ScrubReadErrorTest, PassContinuesAtItsPositionAfterAReadOutage) {
+  restart_node();
+  simulation::SimulatedDevice& device = cluster_.get_node(0).device;
+  device.set_options({.readable_bytes = 2 * kBlockBytes});
+  cluster_.loop.run_for(25s);  // The scrubber reaches the second volume.
+  EXPECT_EQ(get_statistics().scrub_pass_count, 0);
+  device.set_options({});
+  wait_for_passes(1);
+  EXPECT_GE(get_statistics().scrubbed_bytes, kSizeBytes);
+}
+
+TEST_F(ScrubReadErrorTest, PageThatStaysUnreadableDoesNotStopThePasses) {
+  cluster_.images[0].mark_unreadable(simulation::list_map_pages(cluster_.images[0]).front());
+  restart_node();
+  wait_for_passes(2);
+  EXPECT_GE(get_statistics().scrubbed_bytes, kSizeBytes);
+  EXPECT_TRUE(reports_corrupt_member(*cluster_.get_node(0).shard));
+}
+
+TEST_F(ScrubReadErrorTest, OutageThatDoesNotEndDoesNotStopThePass) {
+  restart_node();
+  cluster_.get_node(0).device.set_options({.readable_bytes = 2 * kBlockBytes});
+  wait_for_passes(1);
+}
+
 // The parameter is the number of snapshots that share the blocks.
 class MapRepairSpaceTest : public testing::TestWithParam<int> {};
 
