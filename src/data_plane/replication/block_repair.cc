@@ -1,6 +1,17 @@
 #include "data_plane/replication/block_repair.h"
 
 namespace keel::replication {
+namespace {
+
+// An attempt reads its target's bad sectors, each of which can take seconds to fail and so makes
+// the shard report hung media. A device that stays hung delays the round only until this timeout.
+constexpr Duration kHungTargetTimeout = 60s;
+
+bool has_only_hung_media(const MemberLink& link) {
+  return !link.is_lost && link.channel.is_open() && link.channel.get_health() == Health::kHungMedia;
+}
+
+}  // namespace
 
 bool BlockRepair::advance_round() {
   const TimePoint now = group_.get_time();
@@ -15,9 +26,15 @@ bool BlockRepair::advance_round() {
     attempt_index_ = 0;
     ++started_round_count_;
   }
-  if (pending_request_id_ != 0 && !get_target().is_reachable()) end_attempt(false);
+  if (pending_request_id_ != 0 && !get_target().is_reachable() &&
+      (!has_only_hung_media(get_target()) || now >= hung_target_deadline_)) {
+    end_attempt(false);
+  }
   while (pending_request_id_ == 0 && attempt_index_ < kAttemptCount) start_attempt();
-  if (pending_request_id_ != 0) return false;
+  if (pending_request_id_ != 0) {
+    if (!get_target().is_reachable()) group_.schedule_step(hung_target_deadline_);
+    return false;
+  }
 
   is_running_ = false;
   if (is_exhaustive_) last_exhaustive_round_ = started_round_count_;
@@ -32,6 +49,7 @@ bool BlockRepair::advance_round() {
 
 void BlockRepair::handle_reply(const wire::Frame& frame) {
   if (frame.header.request_id == pending_request_id_ && pending_request_id_ != 0) {
+    has_target_replied_ = true;
     end_attempt(frame.header.result == wire::Result::kOk);
   }
 }
@@ -83,16 +101,21 @@ void BlockRepair::start_attempt() {
   // The candidate may have been swapped in, and may then have the only good copy.
   is_exhaustive_ &= !group_.is_swap_requested();
   MemberLink& target = get_target();
+  if (attempt_index_ % wire::kMemberCount == 0) has_target_replied_ = false;
+  // The report of hung media outlasts the previous attempt's reads.
+  const bool is_target_usable =
+      target.is_reachable() || (has_target_replied_ && has_only_hung_media(target));
   // The witness comes first, because it shows which copies of a stale replica are current.
   const MemberLink& source =
       group_.get_link(wire::kWitnessSlot - attempt_index_ % wire::kMemberCount);
   if (&source == &target || !target.has_corrupt_blocks || is_permanently_unavailable(target) ||
       is_permanently_unavailable(source)) {
     ++attempt_index_;
-  } else if (!target.is_reachable() || !source.is_reachable()) {
+  } else if (!is_target_usable || !source.is_reachable()) {
     end_attempt(false);
   } else {
     pending_request_id_ = ++last_request_id_;
+    hung_target_deadline_ = group_.get_time() + kHungTargetTimeout;
     group_.send_request(target,
                         {.type = wire::MessageType::kRepair, .request_id = pending_request_id_},
                         {get_object_bytes(make_pull_request(target, source.slot))});

@@ -47,7 +47,9 @@ class BlockRepair {
   bool is_running_ = false;
   bool is_exhaustive_ = false;
   std::uint32_t attempt_index_ = 0;  // Each target has kMemberCount consecutive attempts.
+  bool has_target_replied_ = false;  // To an attempt of this round.
   std::uint64_t pending_request_id_ = 0;
+  TimePoint hung_target_deadline_;  // Of the pending attempt.
   std::uint64_t last_request_id_ = 0;
   std::uint64_t started_round_count_ = 0;
   std::uint64_t last_exhaustive_round_ = 0;

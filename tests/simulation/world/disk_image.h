@@ -36,6 +36,9 @@ class DiskImage {
   // Media faults, which last until the block is overwritten.
   void flip_bit(std::uint64_t block_index, std::uint32_t bit_index);
   void mark_unreadable(std::uint64_t block_index) { unreadable_blocks_.insert(block_index); }
+  bool is_unreadable(std::uint64_t block_index) const {
+    return unreadable_blocks_.contains(block_index);
+  }
   bool has_unreadable_blocks() const { return !unreadable_blocks_.empty(); }
 
   // Makes every block unwritten.

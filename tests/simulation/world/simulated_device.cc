@@ -123,7 +123,13 @@ void SimulatedDevice::start_request(io::DeviceRequest& request, TimePoint now) {
     started.is_transferred = true;
     started.is_success = transfer_blocks(request);
   }
-  started_.emplace(now + options_.latency.draw(random_), started);
+  Duration delay{};
+  if (!request.is_write && image_.has_unreadable_blocks()) {
+    visit_blocks(request, [&](std::uint64_t block_index, MutableBytes) {
+      if (image_.is_unreadable(block_index)) delay = options_.bad_sector_latency;
+    });
+  }
+  started_.emplace(now + delay + options_.latency.draw(random_), started);
 }
 
 bool SimulatedDevice::transfer_blocks(const io::DeviceRequest& request) {

@@ -18,6 +18,7 @@ struct DeviceOptions {
   double read_error_probability = 0;
   double write_error_probability = 0;
   std::uint64_t readable_bytes = UINT64_MAX;  // Reads beyond this offset fail.
+  Duration bad_sector_latency{};              // Added to a read that includes an unreadable block.
 };
 
 struct DeviceStatistics {

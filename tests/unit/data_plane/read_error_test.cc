@@ -129,6 +129,54 @@ TEST_F(ReadErrorTest, BadSectorsOfBothReplicasFailOnlyTheirBlocksAfterOneTimeout
   expect_content(0, kChunkBlockCount - 1, 1);
 }
 
+// The parameter is the latency of a failing read. The shard reports hung media after 500 ms.
+class SlowBadSectorTest : public ReadErrorTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SlowBadSectorTest, OtherReplicaRepairsIt) {
+  simulation::DiskImage& image = cluster_.images[0];
+  std::vector<std::uint64_t> blocks = image.list_written_blocks();
+  std::erase_if(blocks, [&](std::uint64_t block) { return !image.has_dense_data(block); });
+  image.mark_unreadable(blocks.front());
+  TestNode& node = cluster_.get_node(0);
+  node.device.set_options({.bad_sector_latency = GetParam() * 1s});
+  for (int count = 0; count < 2; ++count) expect_content(0, kChunkBlockCount, 1);
+  ASSERT_TRUE(cluster_.loop.run_until(
+      [&] { return node.shard->get_statistics().repaired_block_count > 0; }, 120s));
+  client_.wait_until_clean();
+  cluster_.kill_node(1);
+  expect_content(0, kChunkBlockCount, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(, SlowBadSectorTest, testing::Values(1, 5));
+
+TEST_F(ReadErrorTest, RepairOnADeviceThatStaysHungDoesNotBlockOtherRepairs) {
+  TestNode& node = cluster_.get_node(0);
+  const auto corrupt_data_blocks = [&](simulation::DiskImage& image) {
+    for (const std::uint64_t block : image.list_written_blocks())
+      if (image.has_dense_data(block)) image.flip_bit(block, 0);
+  };
+  corrupt_data_blocks(cluster_.images[0]);
+  const auto is_reported = [&] {
+    shard::MemberSurvey survey;
+    node.shard->advance_survey(survey, SIZE_MAX);
+    return !survey.corrupt_member_ids.empty();
+  };
+  for (int count = 0; count < 2; ++count)
+    ASSERT_TRUE(client_.submit(Operation::kRead, 0, kChunkBytes).is_ok());
+  ASSERT_TRUE(cluster_.loop.run_until(is_reported, 100s));
+  node.device.set_hung(true);
+  client_.wait_for_requests();
+
+  // The witness has the only intact copy of this write.
+  client_.run(Operation::kWrite, kChunkBytes, kBlockBytes, 2);
+  cluster_.loop.run_for(5s);
+  corrupt_data_blocks(cluster_.images[1]);
+  ASSERT_TRUE(client_.submit(Operation::kRead, kChunkBytes, kBlockBytes).is_ok());
+  ASSERT_TRUE(cluster_.loop.run_until(
+      [&] { return cluster_.get_node(1).shard->get_statistics().repaired_block_count > 0; }, 70s));
+  expect_content(kChunkBlockCount, 1, 2);
+}
+
 TEST_F(ReadErrorTest, RestartKeepsTheReportOfACorruptBlock) {
   const auto is_reported = [&] {
     shard::MemberSurvey survey;
