@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "data_plane/shard/origin.h"
+#include "data_plane/shard/shared_corruption.h"
 
 namespace keel::shard {
 
@@ -76,6 +77,7 @@ void ReadRequest::send_blocks() {
     if (!source_.can_send(std::span{read_.blocks}.first(read_.block_count)))
       return finish_with_status(Result::kBehind);
     HostedMember& source = source_.get_member();
+    report_to_relatives(get_context(), source, read_);
     // Another member's repair reads all its own corrupt blocks, and needs no identifier.
     source.corrupt_blocks.record_read(read_, source.get_protocol(), !is_repair());
   }
@@ -146,6 +148,7 @@ void ListRequest::on_completion() {
     return finish_with_status(Result::kBehind);
   }
   source_.copy_partial_state(header_);
+  report_to_relatives(get_context(), source_.get_member(), *this);
   const std::optional<wire::CorruptionId> corruption_id =
       source_.get_member().corrupt_blocks.record_list(*this);
   if (corruption_id && header_.type == MessageType::kList) {

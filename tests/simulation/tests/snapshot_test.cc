@@ -181,6 +181,42 @@ TEST_F(SnapshotScheduleTest, ParentsWitnessRepairsOnlyItsOwnBlocksOfALostMapPage
             StatusCode::kCorrupt);
 }
 
+TEST_F(SnapshotScheduleTest, ReadOfACorruptSnapshotBlockAlsoRepairsTheParent) {
+  request_snapshot();
+  wait_for_snapshot();
+  LeaseSession& reader = attach_snapshot();
+  corrupt_data_blocks(a_);
+  for (int count = 0; count < 10; ++count) EXPECT_EQ(read(reader, kX), x1_);
+  cluster_.run_for(20s);
+  b_.crash(CrashKind::kPowerLoss);
+  EXPECT_EQ(read(first_, kX), x1_);
+}
+
+TEST_F(SnapshotScheduleTest, ReadOfACorruptMapPageOfACloneAlsoRepairsTheParent) {
+  request_snapshot();
+  wait_for_snapshot();
+  LeaseSession& clone = attach_clone();
+  corrupt_map_and_restart(a_);
+  cluster_.run_for(1s);
+  wait_until_clean(clone);
+  for (int count = 0; count < 10; ++count) EXPECT_EQ(read(clone, kX), x1_);
+  cluster_.run_for(20s);
+  b_.crash(CrashKind::kPowerLoss);
+  EXPECT_EQ(read(first_, kX), x1_);
+}
+
+TEST_F(SnapshotScheduleTest, ReadOfACorruptBlockOfTheParentAlsoRepairsItsClone) {
+  request_snapshot();
+  wait_for_snapshot();
+  LeaseSession& clone = attach_clone();
+  cluster_.run_for(5s);  // Until a checkpoint, the clone reads its parent's layer.
+  corrupt_data_blocks(a_);
+  for (int count = 0; count < 10; ++count) EXPECT_EQ(read(first_, kX), x1_);
+  cluster_.run_for(20s);
+  b_.crash(CrashKind::kPowerLoss);
+  EXPECT_EQ(read(clone, kX), x1_);
+}
+
 TEST_F(SnapshotScheduleTest, DegradedSnapshotIsClonedOnlyAfterTheRejoin) {
   isolate(b_);
   request_snapshot();
