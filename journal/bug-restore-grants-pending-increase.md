@@ -1,44 +1,27 @@
 # A restore grants a pending increase
 
-Found by a model that tested restores (`restore_grants_pending_increase`). 37dcc9b has it too. **Fixed for the resize of a detached or
-claimed volume, and otherwise open.**
+Found by a model that tested restores (`restore_grants_pending_increase`). 37dcc9b has it too. **Open.**
 
 **Symptom.** A resize to 600 MiB waits for moves off shards of 236 MiB. After a restore with complete logs the volume has the new size on
 the old shards, nothing is pending, and filling it fails with `ENOSPC`. A pending reservation is granted likewise, until the rebalancer
 corrects the overbooking.
 
-**Cause.** `plan_verification` reset `interim_allocation`, because the moves were not resumed, and kept the pending `size_bytes` and
-`qos`. `apply_logged_volume` also took the pending size.
+**Cause.** `plan_verification` resets `interim_allocation`, because the moves are not resumed, and keeps the pending `size_bytes` and
+`qos`. `apply_logged_volume` also takes the pending size.
 
-**Fix.** The replay keeps the granted size, and a claim raises it to its holder's. `try_resume_resize` plans the moves again and keeps the
-resize pending, if the verified members' stores are overbooked and no client can have got the new size. Either of these shows that:
+**Rejected.** Falling back to the granted size, even with logs that seem complete. The moves may have ended after the logs' end, and a client may
+have written beyond that size. Cancelling the resize loses a confirmed request.
 
-- The holder has claimed the volume with the previous size, and no member knows a later lease.
-- The attachment had ended when the record had the previous size, and the members' views name no later attachment. The replay of an
-  unassignment from a log without effects ends an attachment at an unknown size, so it drops `interim_allocation`.
+**An attempt that was reverted** (commit 5c721455). Verification kept the resize pending and planned its moves again, if the holder's claim or the
+members' views showed that no client had got the new size. The script passed, and no volume shrank in 11 random restores. But a model that tested
+the change found two regressions, in which another volume's writes failed with `ENOSPC`:
 
-**Rejected and failed attempts.**
+- `restore_overfills_resize_destination`: the volumes of one transaction did not see each other's destinations, and chose the same store.
+- `restore_ignores_moves_since_backup`: unverified volumes were still booked on the backup's stores, so a destination only looked empty.
 
-- Trusting logs that seem complete. No wait precedes the grant, so a client can write beyond the previous size before a node has stored
-  the grant's revision.
-- Cancelling the resize loses a confirmed request.
-- `Placer::refit_volume` alone planned no move. It tolerates an excess that does not grow, and the restored record is already booked with
-  the pending size.
+It also missed a clone that had never been attached (`restore_grants_resize_of_unused_clone`). A fix would plan the moves with one `Placer`, after
+the last verification. The manual describes the present behavior.
 
-**What remains.** The restore still grants the increase in these cases, because a size that is too small would hide data:
-
-- The volume was attached and its holder has not claimed it, or it was attached again after the logs' end. Members do not store the
-  volume's size, so this looks the same as a holder that got the new size and then failed.
-- The volume has been rolled back, so its members may not show its predecessor's attachments.
-- It has a snapshot that the backup lacks, which gets the pending size.
-
-It also grants it if a member is missing, if a member has no destination, or if only the reservation was pending. Volumes that are
-verified in one transaction do not see each other's destinations, and may choose the same.
-
-**Cost.** None outside a restore, and no format changes.
-
-**Tests.** `PendingResizeRestoreTest`, and `AuditReplayTest.UnassignedHolderMayHaveUsedThePendingSize`. The script passes with `--resize`,
-also with the volume attached. 3,000 seeds of the simulator pass, but none grants an increase after moves, so they do not cover the new
-moves. `RestoreTest.PendingResizeIsNotGranted`, whose holder sends no claim, is an expected failure.
+**Test.** `RestoreTest.PendingResizeIsNotGranted` is an expected failure.
 
 The script's case `--two-rollbacks` has [another cause](bug-rollback-grants-pending-reservation.md), and is fixed.

@@ -298,21 +298,6 @@ TEST_F(AuditReplayTest, RequestThatCancelledAnIncreaseCounts) {
   EXPECT_THAT(problems, IsEmpty());
 }
 
-TEST_F(AuditReplayTest, UnassignedHolderMayHaveUsedThePendingSize) {
-  volume.size_bytes = 9 * kMiB;
-  volume.interim_allocation = {kMiB};
-  volume.lease = {.epoch = LeaseEpoch{1},
-                  .holder_kind = HolderKind::kClient,
-                  .holder = "host",
-                  .attach_epoch = LeaseEpoch{1}};
-  take_backup();
-  add_request(1, api::kUnassignPath,
-              {{"volume_id", api::format_volume_id(VolumeId{1})}, {"host_name", "host"}}, 200, 1);
-  const VolumeRecord restored = restore_volume();
-  EXPECT_TRUE(restored.lease.has_attachment_ended);
-  EXPECT_EQ(restored.get_granted_allocation().size_bytes, 9 * kMiB);
-}
-
 TEST_F(AuditReplayTest, RequestsThatTimedOutAreReportedAndNotApplied) {
   add_resize("1", 9 * kMiB, 503);
   add_rollback(2, 1, 0);

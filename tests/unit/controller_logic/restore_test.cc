@@ -5,7 +5,6 @@
 #include "control_plane/controller/logic/restore/effect_replay.h"
 #include "control_plane/controller/logic/restore/volume_verification.h"
 #include "control_plane/controller/logic/volumes/rollback.h"
-#include "control_plane/controller/logic/volumes/volume_update.h"
 #include "support/known_issue.h"
 #include "unit/controller_logic/planner_fixture.h"
 
@@ -1083,131 +1082,6 @@ TEST_F(RestoreTest, PendingResizeIsNotGranted) {
   ASSERT_EQ(state.get_volume("a").provenance, Provenance::kVerified);
   test::expect_known_issue(
       [&] { EXPECT_EQ(state.get_volume("a").get_granted_allocation().size_bytes, granted_bytes); });
-}
-
-// The volume is attached, and the store of its first replica cannot hold kPendingBytes.
-class PendingResizeRestoreTest : public RestoreTest {
- protected:
-  static constexpr std::uint64_t kPendingBytes = 600 * kGiB;
-
-  PendingResizeRestoreTest() {
-    nodes[get_node_index(get_stripe().members[0].store_id)].stores[0].capacity_bytes = 100 * kGiB;
-    advance_time(1s);
-    take_backup();
-    execute_plan([&](const Context& context) {
-      return plan_update(context, {.name = "a", .size_bytes = kPendingBytes, .request_id = "1"});
-    });
-  }
-
-  void restore_members() {
-    restore_backup();
-    add_members_of(lease);
-  }
-
-  std::uint64_t get_granted_bytes() const {
-    return state.get_volume("a").get_granted_allocation().size_bytes;
-  }
-
-  void expect_pending_resize() {
-    EXPECT_EQ(get_granted_bytes(), original_bytes);
-    EXPECT_EQ(state.get_volume("a").size_bytes, kPendingBytes);
-    EXPECT_TRUE(state.get_volume("a").has_destination());
-  }
-
-  void expect_granted_resize() {
-    EXPECT_EQ(get_granted_bytes(), kPendingBytes);
-    EXPECT_FALSE(state.get_volume("a").interim_allocation);
-    EXPECT_FALSE(state.get_volume("a").has_destination());
-  }
-
-  const std::uint64_t original_bytes = get_granted_bytes();
-  wire::Lease lease = reach_epoch();
-};
-
-TEST_F(PendingResizeRestoreTest, DetachedVolumeGrowsAfterItsMoves) {
-  detach_volume(make_clean_report(lease, 1));
-  take_backup();
-  restore_members();
-  finish_restore();
-  expect_pending_resize();
-  repair_until([&] { return get_granted_bytes() == kPendingBytes; });
-  expect_bookings_within_capacity();
-}
-
-TEST_F(PendingResizeRestoreTest, LoggedResizeStaysPending) {
-  detach_volume(make_clean_report(lease, 1));
-  copy_effect_log();
-  restore_members();
-  finish_restore();
-  expect_pending_resize();
-}
-
-TEST_F(PendingResizeRestoreTest, ClaimWithThePreviousSizeKeepsItPending) {
-  copy_effect_log();
-  restore_members();
-  send_claim(lease);
-  finish_restore();
-  expect_pending_resize();
-}
-
-TEST_F(PendingResizeRestoreTest, ClaimWithTheNewSizeKeepsThatSize) {
-  copy_effect_log();
-  VolumeRecord granted = state.get_volume("a");
-  granted.interim_allocation.reset();
-  lease.stripes = build_lease(get_context(), granted).stripes;
-  restore_members();
-  send_claim(lease);
-  finish_restore();
-  expect_granted_resize();
-}
-
-TEST_F(PendingResizeRestoreTest, AttachmentAfterTheLogsMayHaveUsedTheNewSize) {
-  detach_volume(make_clean_report(lease, 1));
-  copy_effect_log();
-  restore_members();
-  get_entry(get_node_index(get_stripe().members[0].store_id)).state.promised_view_id =
-      get_first_of_epoch<ViewId>(get_successor(kEpoch));
-  finish_restore();
-  expect_granted_resize();
-}
-
-TEST_F(PendingResizeRestoreTest, HolderWithoutAClaimMayHaveUsedTheNewSize) {
-  copy_effect_log();
-  restore_members();
-  finish_restore();
-  expect_granted_resize();
-}
-
-TEST_F(PendingResizeRestoreTest, VolumeIsNoSmallerThanARecoveredSnapshot) {
-  detach_volume(make_clean_report(lease, 1));
-  copy_effect_log();
-  restore_members();
-  for (api::Heartbeat& node : nodes)
-    for (InventoryEntry& entry : node.inventories[0].entries)
-      entry.snapshots.push_back({.snapshot_id = SnapshotId{1}, .sequence = Sequence{1}});
-  finish_restore();
-  EXPECT_EQ(state.get_snapshots(lease.volume_id).at(SnapshotId{1}).size_bytes, kPendingBytes);
-  expect_granted_resize();
-}
-
-TEST_F(PendingResizeRestoreTest, RolledBackVolumeKeepsTheNewSize) {
-  detach_volume(make_clean_report(lease, 1));
-  VolumeRecord volume = state.get_volume("a");
-  volume.lineage = LineageRecord{.lineage_id = VolumeId{1}};
-  commit_transaction({state.make_write(volume)});
-  take_backup();
-  restore_members();
-  finish_restore();
-  expect_granted_resize();
-}
-
-TEST_F(PendingResizeRestoreTest, ResizeWithoutADestinationKeepsTheNewSize) {
-  detach_volume(make_clean_report(lease, 1));
-  copy_effect_log();
-  restore_members();
-  for (api::Heartbeat& node : nodes) node.stores[0].capacity_bytes = 100 * kGiB;
-  finish_restore();
-  expect_granted_resize();
 }
 
 TEST_F(RestoreTest, DrainContinuesAndMaintenanceEnds) {

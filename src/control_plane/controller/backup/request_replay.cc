@@ -238,10 +238,8 @@ class RequestReplay {
         set_assignment(volume, update.host_name, /*is_assigned=*/false);
         if (!line.is_confirmed) continue;
         // A host is unassigned only after its attachment has ended.
-        if (!volume.lease.standby && is_attached_on_host(volume.lease, update.host_name)) {
+        if (!volume.lease.standby && is_attached_on_host(volume.lease, update.host_name))
           revoke_attachment(volume);
-          volume.interim_allocation.reset();  // That host may have got the pending size.
-        }
       } else if (!is_confirmed) {
         if (!precedes_backup(line))
           unconfirmed_bytes = std::max(unconfirmed_bytes, update.size_bytes.value_or(0));

@@ -147,8 +147,6 @@ VolumeRecord apply_claim(const Context& context, const api::HolderReport& report
   if (context.host_name && claim.tenant == volume.tenant)
     set_assignment(volume, *context.host_name, /*is_assigned=*/true);
   volume.size_bytes = std::max(volume.size_bytes, first_grant.volume_size_bytes);
-  if (auto& interim = volume.interim_allocation)
-    interim->size_bytes = std::max(interim->size_bytes, first_grant.volume_size_bytes);
   if (!is_outdated) copy_settings(context.policy, first_grant, volume);
   volume.stripes.resize(claim.stripes.size());
   for (const wire::StripeGrant& grant : claim.stripes) {

@@ -7,15 +7,14 @@
 namespace keel::controller {
 namespace {
 
-void apply_settings(const LoggedVolumeRecord& logged, std::uint64_t granted_bytes,
-                    VolumeRecord& volume) {
+void apply_settings(const LoggedVolumeRecord& logged, VolumeRecord& volume) {
   volume.host_names = logged.host_names;
   volume.tier = logged.tier;
   volume.qos = logged.qos;
   volume.overrides = logged.overrides;
   volume.interim_allocation.reset();
-  const api::Allocation granted{granted_bytes, logged.granted_allocation.reservation_iops};
-  if (granted != volume.get_booked_allocation()) volume.interim_allocation = granted;
+  if (logged.granted_allocation.reservation_iops != logged.qos.reservation_iops)
+    volume.interim_allocation = {volume.size_bytes, logged.granted_allocation.reservation_iops};
 }
 
 void apply_attachments(const LoggedVolumeRecord& logged, VolumeRecord& volume) {
@@ -70,11 +69,10 @@ void apply_logged_absences(const LoggedVolumeRecord& logged, VolumeRecord& volum
 
 void apply_logged_volume(const LoggedVolumeRecord& logged, VolumeRecord& volume) {
   get_or_create_replay(volume.lease).effect_revision = logged.revision;
-  const std::uint64_t granted_bytes =
-      std::max(volume.get_granted_allocation().size_bytes, logged.granted_allocation.size_bytes);
-  volume.size_bytes = std::max(granted_bytes, logged.size_bytes);
+  volume.size_bytes = std::max({volume.get_granted_allocation().size_bytes,
+                                logged.granted_allocation.size_bytes, logged.size_bytes});
   apply_logged_absences(logged, volume);
-  if (!volume.is_predecessor()) apply_settings(logged, granted_bytes, volume);
+  if (!volume.is_predecessor()) apply_settings(logged, volume);
   if (std::pair{logged.lease_epoch, logged.has_attachment_ended} >=
       std::pair{volume.lease.epoch, volume.lease.has_attachment_ended})
     apply_attachments(logged, volume);

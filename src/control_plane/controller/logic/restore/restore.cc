@@ -14,8 +14,7 @@ using api::RestorePhase;
 // A volume with 32 stripes needs 97 writes, and etcd accepts 128.
 constexpr std::size_t kWriteCountMax = 100;
 
-// Moves are dropped, because they may have ended. try_resume_resize plans those of a resize again,
-// and the rebalancer corrects any other overbooking.
+// Moves are not resumed, because they may have ended. The rebalancer corrects any overbooking.
 void prepare_volume(VolumeRecord& volume, Revision backup_revision) {
   volume.provenance = Provenance::kBackup;
   for (StripeRecord& stripe : volume.stripes) {

@@ -5,7 +5,6 @@
 
 #include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/leases/leases.h"
-#include "control_plane/controller/logic/restore/pending_resize.h"
 #include "control_plane/controller/logic/restore/snapshot_verification.h"
 #include "data_plane/wire/view_id.h"
 
@@ -352,7 +351,7 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
   std::erase_if(transaction,
                 [](const Write& write) { return write.expected_revision == Revision{}; });
   volume.provenance = Provenance::kVerified;
-  if (!try_resume_resize(context, restored, is_claimed, volume)) volume.interim_allocation.reset();
+  volume.interim_allocation.reset();  // Its moves are not resumed.
   transaction.push_back(state.make_write(std::move(volume)));
   return transaction;
 }
