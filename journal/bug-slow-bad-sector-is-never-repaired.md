@@ -14,4 +14,6 @@ Each round began again with the witness, which has no copy.
 **Cost.** If a device hangs during its own repair, the stripe's other repairs wait for up to 60 s. The repair still reads the sector for each source and layer, so it can
 fail if those reads take more than 60 s for one source, as with many slow sectors or snapshots.
 
-**Tests.** `SlowBadSectorTest.OtherReplicaRepairsIt`, with the simulated device's new `bad_sector_latency`. `ReadErrorTest.RepairOnADeviceThatStaysHungDoesNotBlockOtherRepairs` checks the timeout.
+The script's data block is repaired after 16 s, and its map page after 49 s. With reads that fail after 5 s, they take 33 s (`--concurrent`) and 130 s. The last exceeds the script's timeout of 120 s.
+
+**Tests.** `SlowBadSectorTest.OtherReplicaRepairsIt` and `OtherReplicaRepairsItsMapPage`, with the simulated device's new `bad_sector_latency`. `ReadErrorTest.RepairOnADeviceThatStaysHungDoesNotBlockOtherRepairs` checks the timeout.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "simulation/world/map_pages.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -145,6 +146,20 @@ TEST_P(SlowBadSectorTest, OtherReplicaRepairsIt) {
   client_.wait_until_clean();
   cluster_.kill_node(1);
   expect_content(0, kChunkBlockCount, 1);
+}
+
+TEST_P(SlowBadSectorTest, OtherReplicaRepairsItsMapPage) {
+  cluster_.kill_node(0);
+  cluster_.images[0].mark_unreadable(simulation::list_map_pages(cluster_.images[0]).front());
+  cluster_.start_node(0);
+  TestNode& node = cluster_.get_node(0);
+  node.device.set_options({.bad_sector_latency = GetParam() * 1s});
+  const auto is_repaired = [&] { return node.shard->get_statistics().repaired_block_count > 0; };
+  for (int count = 0; count < 60 && !is_repaired(); ++count) {
+    expect_content(0, kChunkBlockCount, 1);
+    cluster_.loop.run_for(10s);
+  }
+  ASSERT_TRUE(is_repaired());
 }
 
 INSTANTIATE_TEST_SUITE_P(, SlowBadSectorTest, testing::Values(1, 5));
