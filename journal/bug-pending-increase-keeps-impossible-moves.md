@@ -39,4 +39,8 @@ A model that reviewed these changes found that the checker also took a store tha
 It now requires that the placement names missing capacity. Without the rule for paused machines, 70,000 further seeds passed, so
 that rule hides no frequent failure.
 
+Seed 9503181 (commit d9766fde) was the wrong expectation of 5024202 in the check of redundancy: an increase to 300 IOPS was
+pending when its holder lost power. That check now attaches a successor if the increase's moves are the only work left. Any other
+repair must still start without one. The test is `PendingIncreaseTest.RedundancyCheckAttachesASuccessorOfACrashedHolder`.
+
 Seed 5060614 is the standby that a restore without logs fences.

@@ -163,7 +163,10 @@ bool ProgressChecker::has_reported_state(TrackedVolume& volume) {
     return record.lease.report_number.has_value();
   if (record.lease.holder_kind == controller::HolderKind::kNone) return true;
   const controller::Context logic = cluster_.get_control_plane().get_logic_context();
-  return !controller::has_repair_work(logic, record) && find_or_attach_holder(volume) != nullptr;
+  // The moves of a pending increase suspend no holder, and wait for a crashed holder's successor.
+  controller::VolumeRecord unmoved = record;
+  if (record.interim_allocation) cancel_moves(logic, unmoved);
+  return !controller::has_repair_work(logic, unmoved) && find_or_attach_holder(volume) != nullptr;
 }
 
 bool ProgressChecker::is_idle() const {
