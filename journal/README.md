@@ -177,6 +177,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A corrupt last block could be neither overwritten nor trimmed](bug-corrupt-last-block-cannot-be-overwritten.md)
 - [A takeover trusted a restarted member](bug-corrupt-log-end-loses-write.md)
 - [The repair of a corrupt map page can fill its store](bug-corrupt-map-page-fills-store.md)
+- [Irreparable members hid another volume's corrupt block](bug-corrupt-member-list-hides-damage.md)
 - [A takeover that could not read a tail never ended](bug-corrupt-tail-block-blocks-takeover.md)
 - [A crash during the start dropped the saved vhost-user sessions](bug-crash-during-start-drops-session.md)
 - [A crash just after a handover lost its record](bug-crash-forgets-handover.md)
@@ -273,6 +274,7 @@ Each entry is named after the first script or test that showed its bug.
 - [`poll` consumed a `wake`](bug-poll-consumes-wake.md)
 - [A tighter tier starved the others on a client core](bug-premium-volumes-starve-lower-tier.md)
 - [One QEMU could stall or crash the agent](bug-qemu-stalls-or-crashes-agent.md)
+- [A short read outage makes the scrubber skip the rest of its pass](bug-read-outage-skips-scrub.md)
 - [Reads that never complete, and two clocks that stop together](bug-reads-never-complete-on-slow-network.md)
 - [Reads waited for a sync that a full replica refused](bug-reads-stall-with-full-replica-and-no-witness.md)
 - [A very slow device was never emptied](bug-rebalancer-ignores-very-slow-device.md)
@@ -342,6 +344,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A second restore hid the writes since the first](bug-second-restore-hides-writes.md)
 - [A second restore ignored effects that had been rotated away](bug-second-restore-ignores-rotated-effects.md)
 - [Several volumes that skew onto one shard miss their reservations](bug-skewed-volumes-miss-reservations.md)
+- [A bad sector that is slow to fail is never repaired](bug-slow-bad-sector-is-never-repaired.md)
 - [One disk took its node's healthy shards down](bug-slow-disk-stops-heartbeats.md)
 - [Slow requests escaped the backlog limit](bug-slow-requests-escape-backlog-limit.md)
 - [One slow source stalled a shard's other copies](bug-slow-source-stalls-other-copies.md)
@@ -352,6 +355,7 @@ Each entry is named after the first script or test that showed its bug.
 - [Snapshots overbooked a store that was offline](bug-snapshot-overbooks-offline-store.md)
 - [A snapshot's read fails although a stale replica has the block](bug-snapshot-read-fails-with-stale-replica.md)
 - [A snapshot's read fails although the witness has the block](bug-snapshot-read-ignores-witness.md)
+- [A corrupt block that a snapshot's read finds stays corrupt in the volume](bug-snapshot-read-leaves-corruption.md)
 - [An attached snapshot could not fail over without a controller](bug-snapshot-reader-waits-for-controller.md)
 - [A snapshot rotation without heartbeats stopped a volume](bug-snapshot-rotation-hangs-volume-without-heartbeats.md)
 - [Rotating snapshots kept the scrubber from finishing](bug-snapshot-rotation-stalls-scrubber.md)
