@@ -51,6 +51,8 @@ In these cases only a read or the scrubber finds the blocks, as it finds any oth
 
 A member that gains its first lost range starts a checkpoint. A clone of a parent with lost blocks is reported until one
 round of repair has checked it, even if its origin has none of them. No format or message changed.
+The reader of an attached snapshot is such a clone, so with one irreparable block in the volume, an agent outage of 42 s
+now fences the snapshot's attachment, and all its reads fail (script `lost_block_fences_snapshot`).
 
 ## Tests
 
