@@ -338,6 +338,7 @@ Each entry is named after the first script or test that showed its bug.
 - [Deleting a temporary snapshot dropped the bitmaps of older ones](bug-rollback-drops-dirty-bitmap.md)
 - [A rollback grants a pending increase](bug-rollback-grants-pending-reservation.md)
 - [A rollback granted a pending resize](bug-rollback-grants-pending-resize.md)
+- [A rollback keeps reporting a lost block that no volume or snapshot has](bug-rollback-keeps-lost-block.md)
 - [Snapshots from before a rollback could not be salvaged](bug-salvage-omits-predecessor.md)
 - [Scattered trims were not counted as checkpoint work](bug-scattered-trims-fill-the-log.md)
 - [A second compute host cuts off the first host's library programs](bug-second-host-cuts-off-library.md)

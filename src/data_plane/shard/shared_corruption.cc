@@ -23,13 +23,13 @@ void report_extents(ShardContext& context, HostedMember& member,
   if (damaged_extents.empty() || member.get_protocol().is_witness()) return;
   const Lineage lineage = context.members.get_lineage(member.get_store());
   for (const store::MemberStore* const relative : context.store.list_members()) {
-    if (relative->get_record().role != MemberRole::kReplica) continue;
+    const MemberRecord& record = relative->get_record();
+    if (record.role != MemberRole::kReplica || !lineage.has_ancestor(record.volume_id)) continue;
     const Sequence shared_sequence =
         std::min(lineage.find_shared_sequence(context.members.get_lineage(*relative)),
                  relative->get_state().settled_through);
     if (shared_sequence == Sequence{}) continue;
-    CorruptBlocks& corrupt_blocks =
-        context.members.find_member(relative->get_record().member_id)->corrupt_blocks;
+    CorruptBlocks& corrupt_blocks = context.members.find_member(record.member_id)->corrupt_blocks;
     // A read of the live layer would erase the entry of a block that was overwritten since.
     const Sequence snapshot = relative->select_snapshot(shared_sequence).sequence;
     for (const Extent& damaged : damaged_extents) {
