@@ -55,3 +55,8 @@ causes. A timeout ended `bench/control-plane` after 27 s, so its later figures w
 With `--default-capacity` on 3f8cdd8, `bench/fan-in --case steps` books 89,600 IOPS instead of 199,200, and its worst p99
 is 0.11 of the budget in each run. `bench/main-job` gets only 25 or 26 of its 308 volumes admitted. Its 3,400 IOPS a core
 show that no aggressor is among them, so isolation at the default capacity needs a smaller scenario.
+
+## The last fixes
+
+`bench/main-job --seed 1` ran alternately on 2e889425 and 68f5af27, three times each. The databases' worst p99 was 872 to 954 µs before
+and 897 to 963 after, with 100 to 104 and 95 to 102 kIOPS a core. The ranges overlap.
