@@ -57,6 +57,23 @@ class RestoreTest : public PlannerTest {
     effect_log_.push_back(tracker.apply_writes(get_successor(revision), {{.key = key}}).value());
   }
 
+  // Logs a rollback of "a" and the deletion of its predecessor. Returns a lease of the predecessor
+  // that a forced attach has ended.
+  wire::Lease log_deleted_predecessor() {
+    wire::Lease former_lease = attach_volume();
+    former_lease.is_takeover = false;
+    detach_volume(make_clean_report(reach_epoch(), 1));
+    VolumeRecord predecessor = state.get_volume("a");
+    VolumeRecord successor = split_lineage(predecessor, VolumeId{1}, "request");
+    successor.stripes = predecessor.stripes;
+    for (Member& member : successor.stripes[0].members)
+      member.member_id = get_successor(member.member_id);
+    EXPECT_TRUE(commit_transaction({state.make_write(predecessor), state.make_write(successor)}));
+    copy_effect_log();
+    log_deletion(predecessor);
+    return former_lease;
+  }
+
   void keep_recorded_generations() {
     for (std::size_t node_index = 0; node_index < nodes.size(); ++node_index)
       nodes[node_index].recorded_generations = send_heartbeat(node_index).recorded_generations;
@@ -139,6 +156,18 @@ class RestoreTest : public PlannerTest {
     advance_time(1s);
     execute_plan(plan_restore_confirmation);
     execute_plan(plan_restore_step);
+  }
+
+  // Like finish_restore, but the holder of `lease` claims it before each transaction.
+  void finish_restore_with_claims(const wire::Lease& lease) {
+    advance_time(1s);
+    execute_plan(plan_restore_confirmation);
+    for (int step_count = 0; step_count < 10 && state.is_restoring(); ++step_count) {
+      send_claim(lease);
+      ASSERT_TRUE(commit_transaction(plan_restore_step(get_context())));
+    }
+    ASSERT_FALSE(state.is_restoring());
+    ASSERT_THAT(state.get_logged_volumes(), testing::IsEmpty());
   }
 
   std::vector<std::size_t> list_member_nodes() const {
@@ -418,18 +447,7 @@ TEST_F(RestoreTest, LoggedRollbackKeepsTheMembersThatNoStoreHasCreated) {
 
 // No inventory shows the later lease, because the nodes have deleted the predecessor's members.
 TEST_F(RestoreTest, FormerHolderOfADeletedPredecessorStaysFenced) {
-  wire::Lease former_lease = attach_volume();
-  former_lease.is_takeover = false;
-  detach_volume(make_clean_report(reach_epoch(), 1));
-  VolumeRecord predecessor = state.get_volume("a");
-  VolumeRecord successor = split_lineage(predecessor, VolumeId{1}, "request");
-  successor.stripes = predecessor.stripes;
-  for (Member& member : successor.stripes[0].members)
-    member.member_id = get_successor(member.member_id);
-  ASSERT_TRUE(commit_transaction({state.make_write(predecessor), state.make_write(successor)}));
-  copy_effect_log();
-  log_deletion(predecessor);
-
+  const wire::Lease former_lease = log_deleted_predecessor();
   restore_backup();
   ASSERT_EQ(state.find_volume(former_lease.volume_id), nullptr);
   send_claim(former_lease);
@@ -439,7 +457,28 @@ TEST_F(RestoreTest, FormerHolderOfADeletedPredecessorStaysFenced) {
   const api::LeaseUpdate update = send_report(make_clean_report(former_lease, 2));
   EXPECT_TRUE(update.is_fenced);
   EXPECT_TRUE(update.grants.empty());
-  EXPECT_EQ(state.get_volume("a").volume_id, successor.volume_id);
+  EXPECT_EQ(state.get_volume("a").volume_id, VolumeId{1});
+}
+
+TEST_F(RestoreTest, ClaimDuringTheVerificationDoesNotRecoverADeletedPredecessor) {
+  const wire::Lease former_lease = log_deleted_predecessor();
+  restore_backup();
+  finish_restore_with_claims(former_lease);
+  EXPECT_EQ(state.find_volume(former_lease.volume_id), nullptr);
+  EXPECT_TRUE(send_report(make_clean_report(former_lease, 2)).is_fenced);
+}
+
+// The deletion of the logged volumes takes two transactions, and the first has the predecessor.
+TEST_F(RestoreTest, ClaimBetweenDeletionsOfLoggedVolumesDoesNotRecoverADeletedPredecessor) {
+  const wire::Lease former_lease = log_deleted_predecessor();
+  restore_backup();
+  for (std::uint64_t offset = 1; offset <= 100; ++offset) {
+    const VolumeId volume_id{to_integer(former_lease.volume_id) + offset};
+    ASSERT_TRUE(commit_transaction({state.make_write(get_logged_volume_key(volume_id),
+                                                     LoggedVolumeRecord{.volume_id = volume_id})}));
+  }
+  finish_restore_with_claims(former_lease);
+  test::expect_known_issue([&] { EXPECT_EQ(state.find_volume(former_lease.volume_id), nullptr); });
 }
 
 TEST_F(RestoreTest, StoreGetsNoListBeforeItsInventoryAndKeepsItsOrphans) {

@@ -261,8 +261,13 @@ Transaction plan_restore_step(const Context& context) {
   }
   if (transaction.empty()) transaction = plan_next_drain(state);
   if (transaction.empty()) transaction = plan_reader_deletions(state);
-  if (transaction.empty()) transaction = plan_key_deletions(state, state.get_logged_volumes());
-  return transaction.empty() ? plan_phase(state, RestorePhase::kFinished) : transaction;
+  if (!transaction.empty()) return transaction;
+  // A claim after the deletion of its LoggedVolumeRecord could recover a deleted volume, so the
+  // last deletions and kFinished commit together.
+  transaction = plan_key_deletions(state, state.get_logged_volumes());
+  if (transaction.size() < kWriteCountMax)
+    std::ranges::move(plan_phase(state, RestorePhase::kFinished), std::back_inserter(transaction));
+  return transaction;
 }
 
 Transaction plan_orphan_deletion(const Context& context) {
