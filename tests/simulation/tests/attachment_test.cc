@@ -349,6 +349,22 @@ TEST_F(MigrationTest, SourceTakesTheLeaseBackFromASilentDestination) {
   wait_until([&] { return destination_.is_finished(); });
 }
 
+// The destination reaches every shard, but is idle and sends them nothing for 6 s.
+TEST_F(MigrationTest, AbandonedRequestOfTheSourceDoesNotFenceAnIdleDestination) {
+  ASSERT_TRUE(first_.move_application(destination_));
+  write(destination_, kX);
+  partition(h2_.get_host(), kControllerHost);
+  ASSERT_TRUE(destination_.move_application(first_));
+  start_request(first_, Operation::kRead, kX);
+  wait_until([&] { return get_lease().is_handover_requested(); });
+  ASSERT_TRUE(first_.cancel_migration(destination_));
+  write(destination_, kX);
+  ASSERT_TRUE(destination_.is_current());
+  // The run stops before the destination learns of the fence, which is a violation.
+  cluster_.run_until([&] { return !destination_.is_current(); }, 30s);
+  test::expect_known_issue([&] { EXPECT_TRUE(destination_.is_current()); });
+}
+
 TEST_F(MigrationTest, SourceWritesWithinEightSecondsOfTheFailureOfTheDestination) {
   probe_destination();
   h2_.pause_with_clock();
