@@ -147,6 +147,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [th
 
 Each entry is named after the first script or test that showed its bug.
 
+- [An abandoned request on the source fences the destination](bug-abandoned-source-request-fences-destination.md)
 - [Formatting an added disk recreated a missing store](bug-added-disk-recreates-missing-store.md)
 - [Machines added after an upgrade lacked the cluster's settings](bug-added-machine-lacks-settings-after-upgrade.md)
 - [Two admin tokens revoked each other](bug-admin-tokens-revoke-each-other.md)
@@ -241,6 +242,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A controller could not load its records from an older etcd](bug-large-page-blocks-controller-start.md)
 - [Neighbors' large reads took a skewed volume's reservation](bug-large-reads-take-shifted-reservation.md)
 - [A large vhost-user-blk write waited for other volumes](bug-large-vhost-write-waits-for-stalled-volumes.md)
+- [A claim at the end of a restore revived a deleted predecessor](bug-late-claim-revives-deleted-predecessor.md)
 - [An abandoned attempt took effect after its command had returned](bug-late-request-takes-effect.md)
 - [An error told a host the name of a volume that was not assigned to it](bug-lease-report-leaks-volume-name.md)
 - [An agent at its descriptor limit aborted in libgcrypt](bug-libgcrypt-aborts-at-descriptor-limit.md)
