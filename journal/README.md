@@ -209,6 +209,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A failed forced attach fenced its successor](bug-failed-attach-fences-successor.md)
 - [Each retry of a failed shard cancelled its rebuild](bug-failed-disk-retry-cancels-rebuild.md)
 - [A failed start dropped the saved vhost-user sessions](bug-failed-start-drops-session.md)
+- [A test's maintenance was refused after an unplanned failover](bug-failover-before-maintenance.md)
 - [A fenced TCP client wrote into a later attachment](bug-fenced-tcp-client-writes-into-later-attachment.md)
 - [A restore took missing members for proof](bug-finish-restore-ignores-offline-shards.md)
 - [The fio engine stopped polling after `busy`](bug-fio-busy-stops-polling.md)

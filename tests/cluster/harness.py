@@ -1,6 +1,7 @@
 """Drives the `keel` binary that the environment variable KEEL_BINARY names."""
 
 import http.client
+import itertools
 import json
 import os
 import re
@@ -171,6 +172,21 @@ class DevCluster:
 
     def wait_until_healthy(self):
         self.run_keel("cluster", "status", "--wait-healthy", TIMEOUT_SECONDS - 10)
+
+    def maintain_node(self, node_name, *flags):
+        """Starts a maintenance once the cluster is healthy, and returns the command's JSON output.
+
+        A busy machine can cause a failover between the two commands, and the maintenance must then
+        be refused. So each failover of the agent's attachments excuses one refusal.
+        """
+        for refusal_count in itertools.count(1):
+            self.wait_until_healthy()
+            result = self.run_keel("node", "maintain", node_name, "--json", *flags,
+                                   expected_exit_code=None)
+            if result.returncode == 0:
+                return json.loads(result.stdout)
+            assert "is not yet current" in result.stderr, result.stderr
+            assert refusal_count <= self.get_failover_count(), result.stderr
 
     def wait_until_healthy_except(self, *process_names):
         """Waits until the only problems are that these controllers or etcd members are down."""

@@ -49,8 +49,7 @@ def test_drained_disk_stays_empty_until_it_is_activated(cluster, disk):
         assert expected_error in cluster.run_keel(
             "node", "drain", "node-0", "--shard", shards, expected_exit_code=1).stderr
 
-    cluster.wait_until_healthy()
-    cluster.run_keel("node", "maintain", "node-0", "--wait=1h")
+    cluster.maintain_node("node-0", "--wait=1h")
     cluster.reconfigure_process("node-0")
     cluster.run_keel("node", "activate", "node-0")
     disk.write_random_blocks(50)

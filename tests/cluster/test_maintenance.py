@@ -22,9 +22,8 @@ def test_node_in_maintenance_gets_no_io_and_is_not_rebuilt(start_cluster):
     cluster = start_cluster(media="ram", repair_delay=3)
     disk = create_filled_volume(cluster, "32MiB")
     nodes = cluster.get_stripe_nodes("data")
-    cluster.wait_until_healthy()
 
-    assert cluster.query_json("node", "maintain", nodes[0])["dependent_stripe_count"] == 0
+    assert cluster.maintain_node(nodes[0])["dependent_stripe_count"] == 0
     refusal = cluster.run_keel("node", "maintain", nodes[2], expected_exit_code=1).stderr
     assert f'its member on node "{nodes[0]}" is in maintenance' in refusal
     failover_count = cluster.get_failover_count()
@@ -92,9 +91,10 @@ def test_rolling_restart_of_every_process_fails_no_request(start_cluster, start_
     with QemuLoad(start_process, cluster.attach_volume("data")).run_in_background() as load:
         for name in cluster.get_processes():
             is_node = name.startswith("node")
-            cluster.wait_until_healthy()
             if is_node:
-                cluster.run_keel("node", "maintain", name)
+                cluster.maintain_node(name)
+            else:
+                cluster.wait_until_healthy()
             stop_process(cluster, name)
             if name != "agent":
                 load.wait_for_progress()
