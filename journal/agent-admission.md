@@ -45,7 +45,7 @@ That alone would starve a request that is larger than the remainder, so an expor
 rejected options were not built. With 200 exports that each kept eight 1 MiB writes in flight through NBD, the agent's peak
 resident memory fell from 1,774 to 579 MiB (one run each).
 
-If exports that make no progress hold all the shared memory, a neighbor's request above 1 MiB [continues in parts](bug-large-vhost-write-waits-for-stalled-volumes.md).
+If exports that make no progress hold all the shared memory, a neighbor's request above 1 MiB [continues in parts](bugs/large-vhost-write-waits-for-stalled-volumes.md).
 
 ## Many volumes whose requests arrive alone
 

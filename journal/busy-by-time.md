@@ -51,4 +51,4 @@ backlog of 30 ms of the reservation.
 ## What remains
 
 Volumes within their reservation were spared, even on shards that had become [slower than admission assumed](lone-requests.md#what-remains).
-[A later fix](bug-long-waits-without-busy.md) bounds their wait too.
+[A later fix](bugs/long-waits-without-busy.md) bounds their wait too.

@@ -25,7 +25,7 @@ next other change. The file is rewritten from memory when its increments outgrow
 records' size. The cost is a second copy of the encoded records in each controller's memory.
 
 Only a creation waits for the file, because a full disk would otherwise stop every attach. At first
-[no request waited](bug-creation-precedes-backup.md).
+[no request waited](bugs/creation-precedes-backup.md).
 
 The dangerous moment is a controller's start on a database that is empty or rolled back. The first idea was to keep the last N files,
 but a crash loop would push the good one out. Revisions cannot tell a continued history from a replaced one, since an empty etcd counts up too. So

@@ -2,7 +2,7 @@
 
 Several fixes after 37dcc9b add work to a request or a command: vhost-user-blk completions are published in order and
 paced, a snapshot waits for writes in flight, and a creation waits for the backup. The main job shows no cost beyond the
-spread of its runs. The large cost is [what admission sells](bug-fully-booked-cluster-misses-budget.md).
+spread of its runs. The large cost is [what admission sells](bugs/fully-booked-cluster-misses-budget.md).
 
 **Method.** Both commits ran alternately, three times each, on an otherwise idle 32-vCPU AMD EPYC guest. Each cell is the
 median and the range. The new commit ran with `capacity_iops_min = 160000`, so that both had the same load. Three runs

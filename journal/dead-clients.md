@@ -37,4 +37,4 @@ built. `test_dead_client.py` covers a missing lease and a low cap on both transp
 **What remains.** The 500 ms are an assumption about the network. If a slow link delays a dead client's data for longer
 while the volume is stalled, its writes can still follow its successor's.
 
-That read-ahead lost data in four ways, and [exclusion has replaced it](bug-delayed-tcp-write-replaces-successor.md).
+That read-ahead lost data in four ways, and [exclusion has replaced it](bugs/delayed-tcp-write-replaces-successor.md).

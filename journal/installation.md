@@ -114,4 +114,4 @@ The incremental backup of a 4 KiB change after a trim of 1,000 MiB of unwritten 
 With a load average of 60, one guest spun on all four vCPUs for 13 minutes, before it had read its disk. Its last message was
 `sched_clock: Marking stable`, after which the kernel patches its own code. The likely cause is a race between QEMU 7.2's vCPU
 threads in translating that code. The guests now share one thread among their vCPUs, and their tests take 11 minutes.
-The guest with a cluster has since got [one vCPU and a clock that counts instructions](bug-guest-cluster-times-out.md).
+The guest with a cluster has since got [one vCPU and a clock that counts instructions](bugs/guest-cluster-times-out.md).

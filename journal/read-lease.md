@@ -59,4 +59,4 @@ that has been replaced since.
 ## What remains
 
 The holder's clock and the replica's may not both stop. No lease can cover that, only the first option.
-[Every read is now confirmed](bug-paused-machines-read-old-data.md), and this lease is gone.
+[Every read is now confirmed](bugs/paused-machines-read-old-data.md), and this lease is gone.

@@ -20,7 +20,7 @@ namespace fs = std::filesystem;
 // The calibration has warm caches and several requests in each packet. With hundreds of clients,
 // each request arrives alone and takes about 14 us, and a core keeps every budget with a node down
 // only up to this capacity. A read takes two requests. See
-// journal/bug-fully-booked-cluster-misses-budget.md.
+// journal/bugs/fully-booked-cluster-misses-budget.md.
 constexpr std::uint64_t kCoreIopsMax = 60'000;
 
 // Returns the same value for the files of one file system, and for the partitions of one disk.

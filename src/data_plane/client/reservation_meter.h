@@ -10,7 +10,7 @@ namespace keel::client {
 
 // Tells which of a volume's slices its reservation covers. Unlike qos::ArrivalCurve, it measures
 // the issued load, so a volume that offers more still has that part. No queue in the network holds
-// such a slice back. See journal/bug-bulk-tenants-starve-recovery.md.
+// such a slice back. See journal/bugs/bulk-tenants-starve-recovery.md.
 class ReservationMeter {
  public:
   void set_reservation(std::uint64_t iops, TimePoint now) {

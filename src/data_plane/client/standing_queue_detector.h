@@ -9,7 +9,7 @@ namespace keel::client {
 
 // Detects that a volume's shards serve less than it submits. The backlog of a burst or a stall does
 // not count, unless requests that arrive after it was found late are late too. See
-// journal/bug-long-waits-without-busy.md.
+// journal/bugs/long-waits-without-busy.md.
 class StandingQueueDetector {
  public:
   bool is_detected(std::uint32_t request_count, TimePoint now) const {

@@ -15,7 +15,7 @@ constexpr int kBatchingWriteCount = 64;
 constexpr Duration kBatchingCostMax = 4ms;
 
 // A lone write also takes a log block, and flash keeps a p99 of 1 ms up to half of its peak rate.
-// See journal/bug-flash-sold-at-burst-rate.md.
+// See journal/bugs/flash-sold-at-burst-rate.md.
 constexpr int kBookedWriteCostFactor = 4;
 
 // Rounds down, so that the model's capacity is not below `capacity_iops`.

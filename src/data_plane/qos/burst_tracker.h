@@ -10,7 +10,7 @@ namespace keel::qos {
 // The volumes of a client core that have a burst of conforming requests. A burst takes dozens of
 // steps and several round trips, and each would wait for a less urgent step. So it raises a
 // priority ceiling, which defers the less urgent jobs even while the core is idle.
-// See journal/bug-bursts-miss-budget-beside-aggressors.md.
+// See journal/bugs/bursts-miss-budget-beside-aggressors.md.
 class BurstTracker {
  public:
   // A burst starts at this many incomplete small conforming requests, and ends with the last one.

@@ -9,7 +9,7 @@
 // A later holder collects promises from two members of every stripe before it writes. So if two
 // members of any one stripe have answered a request that was sent after a read's submission, no
 // later holder had written by that submission, and the read is *confirmed*. No clock is involved.
-// See journal/bug-paused-machines-read-old-data.md.
+// See journal/bugs/paused-machines-read-old-data.md.
 
 namespace keel::replication {
 

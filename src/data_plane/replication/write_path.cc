@@ -108,7 +108,7 @@ bool WritePath::start_next() {
 
 // The members may be throttling the large writes, and stop when a small one arrives behind them. So
 // one small write may exceed the credit. See
-// journal/bug-small-writes-wait-behind-throttled-write.md.
+// journal/bugs/small-writes-wait-behind-throttled-write.md.
 bool WritePath::promote_small_write() {
   if (unsettled_.empty() || !is_large_conforming_write(unsettled_.back())) return false;
   const auto next = std::find_if_not(queued_.begin(), queued_.end(), is_large_conforming_write);

@@ -10,7 +10,7 @@ namespace keel::transport {
 
 // Bounds the blocks in flight to what the network has recently carried without a queue, as TCP's
 // slow start does. CongestionDetector needs several round trips to confirm a queue, and each of
-// them waits in that queue. See journal/bug-imports-fill-link-at-start.md.
+// them waits in that queue. See journal/bugs/imports-fill-link-at-start.md.
 class StartupWindow {
  public:
   // A window that is less than half full for this long returns to its minimum.

@@ -9,7 +9,7 @@ namespace keel::library {
 // Tells how long a call of a context may go on polling, after its thread has polled no context for
 // a while. One step for each call would not keep up with a program that polls on a timer. The time
 // in other contexts is no pause, or busy ones would prolong each other's calls.
-// See journal/bug-timer-poll-stalls-volume.md.
+// See journal/bugs/timer-poll-stalls-volume.md.
 class PauseTracker {
  public:
   static void detect_pause(TimePoint now) {

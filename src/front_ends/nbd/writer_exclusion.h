@@ -10,7 +10,7 @@ namespace keel::nbd {
 
 // Keeps the writes of a dead TCP client from following those of its successor. They cannot be told
 // from a live client's, so at most one TCP connection of an export writes, and only until another
-// connection does. See journal/bug-delayed-tcp-write-replaces-successor.md.
+// connection does. See journal/bugs/delayed-tcp-write-replaces-successor.md.
 class WriterExclusion {
  public:
   struct CandidateTag;

@@ -22,7 +22,7 @@ IMAGE_SIZE = "2G"
 ACCELERATOR = "tcg,thread=single"
 # The guest's daemons have timeouts of seconds, so its clock must not depend on the host's load.
 # With -icount, each instruction advances the clock by 2 ns, and only idle time is real time. The
-# CPU flags speed up AES-XTS and CRC32C. See journal/bug-guest-cluster-times-out.md.
+# CPU flags speed up AES-XTS and CRC32C. See journal/bugs/guest-cluster-times-out.md.
 CLUSTER_CPU_ARGUMENTS = ("-icount", "shift=1", "-smp", "1",
                          "-cpu", "qemu64,+ssse3,+sse4.1,+sse4.2,+aes,+pclmulqdq")
 # With zstd, the initial RAM disk takes less time to create and to unpack.

@@ -9,7 +9,7 @@
 // Effects are the committed changes that nodes cannot report after a restore, and whose loss would
 // be unsafe: revocations, key rotations, drains, and the sizes, rates, hosts, attachments and
 // rollbacks of volumes. Each states a result and not a request. See
-// journal/bug-replayed-rollback-replaces-other-volume.md.
+// journal/bugs/replayed-rollback-replaces-other-volume.md.
 
 namespace keel::controller {
 

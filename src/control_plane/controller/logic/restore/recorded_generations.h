@@ -4,7 +4,7 @@
 
 // A backup and its logs lack the newest stores and the last generations, and so would accept a
 // recent disk image. Nodes therefore keep the recorded generations for each other, and return them
-// to a restore. See journal/bug-restore-misses-end-of-logs.md.
+// to a restore. See journal/bugs/restore-misses-end-of-logs.md.
 
 namespace keel::controller {
 

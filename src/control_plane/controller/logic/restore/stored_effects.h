@@ -3,7 +3,7 @@
 #include "control_plane/controller/logic/state/context.h"
 
 // A restore notices that its logs lack a change only if a node has stored the change's revision.
-// See journal/bug-restore-misses-end-of-logs.md.
+// See journal/bugs/restore-misses-end-of-logs.md.
 
 namespace keel::controller {
 
