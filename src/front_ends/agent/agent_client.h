@@ -34,7 +34,7 @@ struct AttachmentInfo {
   std::uint32_t core_index = 0;
   std::uint32_t connection_count = 0;
   std::uint64_t failover_count = 0;
-  bool has_stale_memory = false;  // See nbd::VolumeExport.
+  bool has_stale_memory = false;  // See exports::VolumeExport.
 };
 
 struct AttachOptions {
@@ -43,7 +43,7 @@ struct AttachOptions {
   bool is_standby = false;
   // Otherwise the attach fails while a client of an earlier attachment could reconnect.
   bool allows_reconnect = false;
-  // See nbd::Volume. It also applies to an existing attachment, and ends with the attachment.
+  // See exports::Volume. It also applies to an existing attachment, and ends with the attachment.
   bool allows_stale_memory = false;
   // The caller and its ancestors may reconnect. AgentClient sets it, since the service cannot see
   // the parents of other users' processes.

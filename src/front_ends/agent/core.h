@@ -9,7 +9,7 @@
 #include "common/reactor/reactor.h"
 #include "data_plane/client/engine.h"
 #include "front_ends/agent/send_offload.h"
-#include "front_ends/nbd/server.h"
+#include "front_ends/exports/server.h"
 #include "front_ends/vhost/queue.h"
 
 namespace keel::agent {
@@ -33,7 +33,7 @@ class Core {
 
   // Only the core's thread may use these.
   reactor::Reactor& get_reactor() { return reactor_; }
-  nbd::Server& get_server() { return server_; }
+  exports::Server& get_server() { return server_; }
   vhost::QueuePoller& get_queue_poller() { return queue_poller_; }
   client::Engine& get_engine() { return *engine_; }
   SendOffload& get_send_offload() { return send_offload_; }
@@ -44,7 +44,7 @@ class Core {
   SendOffload send_offload_;
   std::unique_ptr<client::Engine> engine_;
   vhost::QueuePoller queue_poller_{reactor_};
-  nbd::Server server_{engine_->get_core_scheduler(), nbd::ServerOptions{}};
+  exports::Server server_{engine_->get_core_scheduler(), exports::ServerOptions{}};
   std::jthread thread_;
 };
 

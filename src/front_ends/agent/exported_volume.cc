@@ -47,7 +47,7 @@ ExportedVolume::ExportedVolume(Core& core, CoreBooking booking, const Attachment
         core.get_reactor(), core.get_server().get_timers(), environment.client_recorder,
         record.volume_id, std::move(descriptors.listener));
   }
-  nbd::Volume& volume = *this;
+  exports::Volume& volume = *this;
   if (record.protocol == Protocol::kNbd) {
     info_.uri = format_uri(descriptors.socket_path);
     export_ = std::make_unique<nbd::Export>(core.get_server(), record.volume_name, volume,

@@ -15,8 +15,8 @@
 #include "front_ends/agent/recording_listener.h"
 #include "front_ends/agent/state_store.h"
 #include "front_ends/agent/volume_sample.h"
-#include "front_ends/nbd/volume.h"
-#include "front_ends/nbd/volume_export.h"
+#include "front_ends/exports/volume.h"
+#include "front_ends/exports/volume_export.h"
 #include "front_ends/vhost/shared_memory.h"
 
 namespace keel::agent {
@@ -41,7 +41,7 @@ struct SharedStatus {
 
 // Joins a volume's export to its lease. It accepts connections before it has a lease, and their
 // requests wait. Only the thread of `core` may construct, use and destroy it.
-class ExportedVolume final : private nbd::Volume {
+class ExportedVolume final : private exports::Volume {
  public:
   // It keeps `status` current.
   ExportedVolume(Core& core, CoreBooking booking, const AttachmentRecord& record,
@@ -111,7 +111,7 @@ class ExportedVolume final : private nbd::Volume {
   Timer handover_timer_{[this] { release_handover(); }};  // Scheduled while a handover waits.
   std::promise<void> attach_promise_;
   std::shared_future<void> attach_completion_{attach_promise_.get_future()};
-  std::unique_ptr<nbd::VolumeExport> export_;
+  std::unique_ptr<exports::VolumeExport> export_;
   // Destroyed before export_, which owns the requests.
   std::optional<leases::HeldVolume> held_volume_;
 };

@@ -34,7 +34,7 @@ struct AttachmentRecord {
   bool is_superseded = false;
   std::size_t core_index = 0;
   std::size_t core_count = 0;        // Of the agent that selected core_index.
-  bool has_handed_over = false;      // See nbd::Volume. Only for vhost-user-blk.
+  bool has_handed_over = false;      // See exports::Volume. Only for vhost-user-blk.
   bool allows_stale_memory = false;  // Likewise.
 
   VolumeName get_name() const { return {volume_name, tenant}; }

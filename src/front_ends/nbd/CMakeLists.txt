@@ -1,1 +1,1 @@
-keel_add_library(nbd keel_base keel_io keel_logging keel_qos)
+keel_add_library(nbd keel_base keel_exports keel_io keel_logging)

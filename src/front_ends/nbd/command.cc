@@ -96,7 +96,8 @@ std::uint32_t get_extent_state(const VolumeExtent& extent, std::uint32_t context
 }  // namespace
 
 std::optional<CommandError> validate_request(const RequestHeader& header,
-                                             const Extensions& extensions, const Volume& volume) {
+                                             const Extensions& extensions,
+                                             const exports::Volume& volume) {
   const auto allowed_flags = get_allowed_flags(header.get_type(), extensions);
   if (!allowed_flags) return CommandError{ErrorValue::kInvalid, "the command type is unknown"};
   if ((header.flags & ~*allowed_flags) != 0) {
@@ -134,8 +135,8 @@ std::size_t get_payload_bytes(const RequestHeader& header) {
   }
 }
 
-Command::Command(const RequestHeader& header, Payload payload, const Extensions& extensions,
-                 CommandObserver& observer)
+Command::Command(const RequestHeader& header, exports::Payload payload,
+                 const Extensions& extensions, CommandObserver& observer)
     : header_(header),
       payload_(std::move(payload)),
       extensions_(extensions),
@@ -158,8 +159,10 @@ bool Command::needs_submission() const {
   return header_.get_type() != CommandType::kFlush && header_.get_type() != CommandType::kCache;
 }
 
-std::optional<CommandError> Command::validate_again(const Volume& volume) const {
-  return validate_request(header_, extensions_, volume);
+bool Command::fail_if_invalid(const exports::Volume& volume) {
+  const auto error = validate_request(header_, extensions_, volume);
+  if (error) fail(*error);
+  return error.has_value();
 }
 
 bool Command::is_last_piece() const {

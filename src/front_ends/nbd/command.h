@@ -5,10 +5,10 @@
 #include <optional>
 #include <string_view>
 
-#include "common/base/intrusive_list.h"
-#include "front_ends/nbd/payload_pool.h"
+#include "front_ends/exports/flow_control.h"
+#include "front_ends/exports/payload_pool.h"
+#include "front_ends/exports/volume.h"
 #include "front_ends/nbd/protocol.h"
-#include "front_ends/nbd/volume.h"
 #include "keel/request.h"
 
 namespace keel::nbd {
@@ -20,7 +20,8 @@ struct CommandError {
 
 // Returns the error that the protocol prescribes for `header`, if any.
 std::optional<CommandError> validate_request(const RequestHeader& header,
-                                             const Extensions& extensions, const Volume& volume);
+                                             const Extensions& extensions,
+                                             const exports::Volume& volume);
 
 // Whether `header` is that of a write, a trim or a zeroing.
 bool changes_data(const RequestHeader& header);
@@ -41,17 +42,16 @@ class CommandObserver {
 };
 
 // One NBD request from its header to its reply: translates it to a Request, and encodes the result.
-class Command : public Request, public ListNode<> {
+class Command : public exports::Command {
  public:
   // `extensions` and `observer` must outlive the command. A read or write whose `payload` is too
   // small is split: it transfers one piece at a time.
-  Command(const RequestHeader& header, Payload payload, const Extensions& extensions,
+  Command(const RequestHeader& header, exports::Payload payload, const Extensions& extensions,
           CommandObserver& observer);
 
   // False if the command succeeds without any work, and needs no submission.
   bool needs_submission() const;
-  // For a command that has waited, during which the volume's size may have become current.
-  std::optional<CommandError> validate_again(const Volume& volume) const;
+  bool fail_if_invalid(const exports::Volume& volume) override;
 
   // False while a split transfer, or a zero fill above kTransferBytesMax, has further Requests.
   bool is_last_piece() const;
@@ -90,7 +90,7 @@ class Command : public Request, public ListNode<> {
                     bool is_last);
 
   RequestHeader header_;
-  Payload payload_;
+  exports::Payload payload_;
   const Extensions& extensions_;
   CommandObserver& observer_;
   const bool is_split_;

@@ -78,7 +78,7 @@ bool Connection::may_submit() {
   return true;
 }
 
-void Connection::on_submission(const Command& command) {
+void Connection::on_submission(const exports::Command& command) {
   context_.writer_exclusion.record_submission(*this, command);
 }
 
@@ -270,8 +270,12 @@ bool Connection::can_send() {
 
 bool Connection::has_released_reply() {
   if (replies_.empty()) return false;
-  if (!is_first_reply_released_)
-    is_first_reply_released_ = context_.reply_gate.try_pass(*this, replies_.front());
+  if (is_first_reply_released_) return true;
+  const Command& command = replies_.front();
+  const std::size_t byte_count =
+      command.operation == Operation::kBlockStatus ? 0 : command.get_piece_data().size();
+  is_first_reply_released_ =
+      !command.needs_submission() || context_.reply_gate.try_pass(*this, byte_count);
   return is_first_reply_released_;
 }
 

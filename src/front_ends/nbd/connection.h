@@ -8,12 +8,12 @@
 
 #include "common/base/object_pool.h"
 #include "common/io/network.h"
+#include "front_ends/exports/flow_control.h"
+#include "front_ends/exports/reply_batch.h"
+#include "front_ends/exports/reply_gate.h"
+#include "front_ends/exports/server.h"
 #include "front_ends/nbd/command.h"
-#include "front_ends/nbd/flow_control.h"
 #include "front_ends/nbd/negotiation.h"
-#include "front_ends/nbd/reply_batch.h"
-#include "front_ends/nbd/reply_gate.h"
-#include "front_ends/nbd/server.h"
 #include "front_ends/nbd/writer_exclusion.h"
 
 namespace keel::nbd {
@@ -22,12 +22,12 @@ class Connection;
 
 // What the connections of one export share.
 struct ExportContext {
-  Server& server;
-  Task& task;  // Serves ready_connections.
+  exports::Server& server;
+  exports::Task& task;  // Serves ready_connections.
   std::string name;
-  Volume& volume;
-  FlowControl flow_control{server, volume};
-  ReplyGate reply_gate{server.get_timers()};
+  exports::Volume& volume;
+  exports::FlowControl flow_control{server, volume};
+  exports::ReplyGate reply_gate{server.get_timers()};
   WriterExclusion writer_exclusion;
   ObjectPool<Command> commands;
   IntrusiveList<Connection, Connection> ready_connections;
@@ -39,8 +39,8 @@ struct ExportContext {
 // through an input and an output buffer, so that one system call carries many. Large payloads go
 // directly between the socket and their Command.
 class Connection : public ListNode<Connection>,
-                   private FlowControl::Account,
-                   private ReplyGate::Waiter,
+                   private exports::FlowControl::Account,
+                   private exports::ReplyGate::Waiter,
                    private WriterExclusion::Member,
                    private io::SocketObserver,
                    private CommandObserver {
@@ -81,7 +81,7 @@ class Connection : public ListNode<Connection>,
   void wake() override;
   bool may_submit() override;
   void reset_verification() override { context_.verified_connection = nullptr; }
-  void on_submission(const Command& command) override;
+  void on_submission(const exports::Command& command) override;
   bool is_negotiated() const override;
   bool has_hung_up() const override { return socket_ == nullptr || socket_->has_hung_up(); }
   void on_replacement() override;
@@ -130,10 +130,10 @@ class Connection : public ListNode<Connection>,
   Bytes output_;                     // The unsent part of output_storage_.
   IntrusiveList<Command> replies_;
   bool is_first_reply_released_ = false;  // It has passed the ReplyGate.
-  ReplyBatch reply_batch_{[this] { wake(); }};
+  exports::ReplyBatch reply_batch_{[this] { wake(); }};
 
-  std::array<std::byte, kLongSliceBytes + kHeaderAllowanceBytes> input_storage_;
-  std::array<std::byte, kLongSliceBytes + kHeaderAllowanceBytes> output_storage_;
+  std::array<std::byte, exports::kLongSliceBytes + kHeaderAllowanceBytes> input_storage_;
+  std::array<std::byte, exports::kLongSliceBytes + kHeaderAllowanceBytes> output_storage_;
 };
 
 }  // namespace keel::nbd

@@ -13,7 +13,7 @@ constexpr std::size_t kAcceptCostBytes = 32 << 10;
 
 }  // namespace
 
-Export::Export(Server& server, std::string name, Volume& volume,
+Export::Export(exports::Server& server, std::string name, exports::Volume& volume,
                std::unique_ptr<io::Listener> listener)
     : context_{.server = server, .task = *this, .name = std::move(name), .volume = volume},
       listener_(std::move(listener)) {
@@ -22,7 +22,7 @@ Export::Export(Server& server, std::string name, Volume& volume,
 }
 
 void Export::set_qos(const qos::Settings& settings, Duration p99_budget) {
-  VolumeExport::set_qos(settings, p99_budget);
+  exports::VolumeExport::set_qos(settings, p99_budget);
   context_.reply_gate.set_settings(settings);
   context_.server.schedule(*this);  // The retry delay of deferred commands is from the old caps.
 }

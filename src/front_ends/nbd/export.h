@@ -5,19 +5,20 @@
 #include <string>
 
 #include "common/io/network.h"
+#include "front_ends/exports/server.h"
+#include "front_ends/exports/volume.h"
+#include "front_ends/exports/volume_export.h"
 #include "front_ends/nbd/connection.h"
-#include "front_ends/nbd/server.h"
-#include "front_ends/nbd/volume.h"
-#include "front_ends/nbd/volume_export.h"
 
 namespace keel::nbd {
 
 // Serves one volume to the clients of one listener. It gets the same share of the core as any other
 // export, however many connections it has.
-class Export : public VolumeExport, private io::SocketObserver {
+class Export : public exports::VolumeExport, private io::SocketObserver {
  public:
   // `name` has at most kStringBytesMax. `server` and `volume` must outlive the export.
-  Export(Server& server, std::string name, Volume& volume, std::unique_ptr<io::Listener> listener);
+  Export(exports::Server& server, std::string name, exports::Volume& volume,
+         std::unique_ptr<io::Listener> listener);
 
   void set_qos(const qos::Settings& settings, Duration p99_budget) override;
   void close() override;

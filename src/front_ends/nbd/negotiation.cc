@@ -65,7 +65,7 @@ struct MetaContext {
   std::string name;
 };
 
-std::vector<MetaContext> list_contexts(const Volume& volume) {
+std::vector<MetaContext> list_contexts(const exports::Volume& volume) {
   std::vector<MetaContext> contexts{{kAllocationContextId, std::string{kAllocationContextName}}};
   for (const Snapshot& snapshot : volume.get_base_snapshots()) {
     contexts.push_back({snapshot.id, std::string{kDirtyBitmapContextPrefix} + snapshot.name});
@@ -75,7 +75,7 @@ std::vector<MetaContext> list_contexts(const Volume& volume) {
 
 }  // namespace
 
-Negotiation::Negotiation(std::string_view export_name, const Volume& volume)
+Negotiation::Negotiation(std::string_view export_name, const exports::Volume& volume)
     : export_name_(export_name), volume_(volume) {
   append_output(get_object_bytes(Greeting{}));
 }

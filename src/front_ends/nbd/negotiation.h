@@ -5,8 +5,8 @@
 #include <string_view>
 #include <vector>
 
+#include "front_ends/exports/volume.h"
 #include "front_ends/nbd/protocol.h"
-#include "front_ends/nbd/volume.h"
 
 namespace keel::nbd {
 
@@ -25,7 +25,7 @@ class Negotiation {
   };
 
   // The arguments must outlive this object. The initial output is the greeting.
-  Negotiation(std::string_view export_name, const Volume& volume);
+  Negotiation(std::string_view export_name, const exports::Volume& volume);
 
   // Handles at most one message, and removes it from the front of `input`. Returns false if it
   // needs more input.
@@ -59,7 +59,7 @@ class Negotiation {
   void send_error(OptionReply type, std::string_view message);
 
   std::string_view export_name_;
-  const Volume& volume_;
+  const exports::Volume& volume_;
   State state_ = State::kExpectingFlags;
   Extensions extensions_;
   bool is_padding_omitted_ = false;

@@ -29,14 +29,14 @@ T read_object(const ScatterList& list, std::uint64_t offset_bytes) {
 }  // namespace
 
 // Without VIRTIO_BLK_F_FLUSH, a guest knows that a completed write is durable, and sends no flush.
-std::uint64_t get_block_features(const nbd::Volume& volume) {
+std::uint64_t get_block_features(const exports::Volume& volume) {
   return make_mask(VIRTIO_BLK_F_SIZE_MAX, VIRTIO_BLK_F_SEG_MAX, VIRTIO_BLK_F_BLK_SIZE,
                    VIRTIO_BLK_F_TOPOLOGY, VIRTIO_BLK_F_MQ) |
          (volume.is_read_only() ? make_mask(VIRTIO_BLK_F_RO)
                                 : make_mask(VIRTIO_BLK_F_DISCARD, VIRTIO_BLK_F_WRITE_ZEROES));
 }
 
-virtio_blk_config get_block_config(const nbd::Volume& volume) {
+virtio_blk_config get_block_config(const exports::Volume& volume) {
   constexpr std::uint32_t kBlockSectorCount = kBlockBytes / kSectorBytes;
   return {.capacity = volume.get_size_bytes() / kSectorBytes,
           .size_max = kSegmentBytesMax,
@@ -63,7 +63,7 @@ DescriptorChain BlockRequest::read_chain(const GuestMemory& memory, Bytes descri
   return chain;
 }
 
-std::optional<StatusCode> BlockRequest::prepare(const nbd::Volume& volume,
+std::optional<StatusCode> BlockRequest::prepare(const exports::Volume& volume,
                                                 std::string_view serial_number) {
   const auto header = read_object<virtio_blk_outhdr>(chain_.readable, 0);
   switch (header.type) {
@@ -91,7 +91,7 @@ std::optional<StatusCode> BlockRequest::prepare(const nbd::Volume& volume,
 }
 
 std::optional<StatusCode> BlockRequest::prepare_zeroing(bool is_discard,
-                                                        const nbd::Volume& volume) {
+                                                        const exports::Volume& volume) {
   using Range = virtio_blk_discard_write_zeroes;
   if (chain_.readable.get_size_bytes() != sizeof(virtio_blk_outhdr) + sizeof(Range))
     return StatusCode::kInvalidArgument;
@@ -105,7 +105,7 @@ std::optional<StatusCode> BlockRequest::prepare_zeroing(bool is_discard,
 }
 
 std::optional<StatusCode> BlockRequest::set_range(std::uint64_t sector, std::uint64_t size_bytes,
-                                                  const nbd::Volume& volume) {
+                                                  const exports::Volume& volume) {
   const std::uint64_t end_bytes = volume.is_size_current() ? volume.get_size_bytes() : UINT64_MAX;
   if (size_bytes % kSectorBytes != 0 ||
       (operation != Operation::kTrim && size_bytes > kTransferBytesMax) ||

@@ -3,15 +3,15 @@
 #include <optional>
 #include <string_view>
 
-#include "front_ends/nbd/volume.h"
+#include "front_ends/exports/volume.h"
 #include "front_ends/vhost/descriptor_chain.h"
 #include "keel/request.h"
 
 namespace keel::vhost {
 
 // Returns the virtio-blk features of `volume`, and its configuration space.
-std::uint64_t get_block_features(const nbd::Volume& volume);
-virtio_blk_config get_block_config(const nbd::Volume& volume);
+std::uint64_t get_block_features(const exports::Volume& volume);
+virtio_blk_config get_block_config(const exports::Volume& volume);
 
 // One virtio-blk request: translates its chain to a Request whose data is the guest's own buffers,
 // and writes the result to the chain.
@@ -24,7 +24,7 @@ class BlockRequest : public Request {
   explicit BlockRequest(DescriptorChain&& chain) : chain_(std::move(chain)) {}
 
   // Returns the result of a request that needs no submission. Otherwise it sets up the Request.
-  std::optional<StatusCode> prepare(const nbd::Volume& volume, std::string_view serial_number);
+  std::optional<StatusCode> prepare(const exports::Volume& volume, std::string_view serial_number);
   // Limits a prepared write to its first part of at most `size_bytes`, a multiple of kBlockBytes.
   // Parts end at block boundaries, so each block is still written atomically.
   void split_write(std::uint64_t size_bytes);
@@ -40,9 +40,9 @@ class BlockRequest : public Request {
   MutableBytes get_data(std::uint64_t data_offset_bytes) const override;
 
  private:
-  std::optional<StatusCode> prepare_zeroing(bool is_discard, const nbd::Volume& volume);
+  std::optional<StatusCode> prepare_zeroing(bool is_discard, const exports::Volume& volume);
   std::optional<StatusCode> set_range(std::uint64_t sector, std::uint64_t size_bytes,
-                                      const nbd::Volume& volume);
+                                      const exports::Volume& volume);
   std::uint64_t get_status_offset() const { return chain_.writable.get_size_bytes() - 1; }
 
   DescriptorChain chain_;

@@ -9,8 +9,8 @@ constexpr Duration kAcceptRetryDelay = 10ms;
 
 }  // namespace
 
-Export::Export(nbd::Server& server, QueuePoller& poller, Unmapper& unmapper,
-               std::string serial_number, nbd::Volume& volume,
+Export::Export(exports::Server& server, QueuePoller& poller, Unmapper& unmapper,
+               std::string serial_number, exports::Volume& volume,
                std::unique_ptr<io::Listener> listener, SessionStore session_store,
                std::optional<SavedSession> saved_session)
     : context_{.poller = poller,

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "common/io/network.h"
-#include "front_ends/nbd/volume_export.h"
+#include "front_ends/exports/volume_export.h"
 #include "front_ends/vhost/descriptor_closer.h"
 #include "front_ends/vhost/session.h"
 
@@ -14,13 +14,13 @@ namespace keel::vhost {
 // Serves one volume to one vhost-user front end at a time, and closes other connections at once.
 // The next front end is accepted when the volume has completed the previous one's requests, so
 // none of them can take effect after one of its own.
-class Export final : public nbd::VolumeExport, private io::SocketObserver {
+class Export final : public exports::VolumeExport, private io::SocketObserver {
  public:
   // `listener` must come from the reactor of `poller`. The references must outlive the export.
   // The destructor leaves the session in `session_store`, unless close() has been called.
-  Export(nbd::Server& server, QueuePoller& poller, Unmapper& unmapper, std::string serial_number,
-         nbd::Volume& volume, std::unique_ptr<io::Listener> listener, SessionStore session_store,
-         std::optional<SavedSession> saved_session);
+  Export(exports::Server& server, QueuePoller& poller, Unmapper& unmapper,
+         std::string serial_number, exports::Volume& volume, std::unique_ptr<io::Listener> listener,
+         SessionStore session_store, std::optional<SavedSession> saved_session);
   ~Export() override;
 
   void set_qos(const qos::Settings& settings, Duration p99_budget) override;

@@ -98,7 +98,8 @@ std::size_t RequestDispatcher::serve_queue(Queue& queue) {
       context_.request_slice();
     } else {
       ready_queues_.push_back(queue);
-      nbd::schedule_retry(context_.timers, retry_timer_, {StatusCode::kBusy, kMigratedRetryDelay});
+      exports::schedule_retry(context_.timers, retry_timer_,
+                              {StatusCode::kBusy, kMigratedRetryDelay});
     }
     return 0;
   }
@@ -133,12 +134,13 @@ Status RequestDispatcher::submit_request(QueuedRequest& request) {
   if (needs_memory_ && ciphertext_memory_.get_used_bytes() == 0) {
     needs_memory_ = false;
     ciphertext_memory_.stop_waiting();
-    request.charged_bytes = nbd::MemoryBudget::kPrivateBytes;
+    request.charged_bytes = exports::MemoryBudget::kPrivateBytes;
     request.split_write(request.charged_bytes);
   }
   if (needs_memory_) return {StatusCode::kBusy};
   const Status status = context_.volume.submit(request);
-  if (status.code == StatusCode::kBusy) nbd::schedule_retry(context_.timers, retry_timer_, status);
+  if (status.code == StatusCode::kBusy)
+    exports::schedule_retry(context_.timers, retry_timer_, status);
   return status;
 }
 
@@ -147,12 +149,12 @@ void RequestDispatcher::submit_part(QueuedRequest& request) {
   // The lease can move between two parts. A taken request cannot return to a queue that is to stop.
   if (may_be_migrated(request.queue)) {
     if (is_paused_) return complete_request(request, StatusCode::kDetached);
-    return nbd::schedule_retry(context_.timers, part_timer_,
-                               {StatusCode::kBusy, kMigratedRetryDelay});
+    return exports::schedule_retry(context_.timers, part_timer_,
+                                   {StatusCode::kBusy, kMigratedRetryDelay});
   }
   const Status status = context_.volume.submit(request);
   if (status.code == StatusCode::kBusy)
-    return nbd::schedule_retry(context_.timers, part_timer_, status);
+    return exports::schedule_retry(context_.timers, part_timer_, status);
   if (!status.is_ok()) complete_request(request, status.code);
 }
 

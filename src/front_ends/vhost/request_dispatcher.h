@@ -6,7 +6,7 @@
 #include "common/base/object_pool.h"
 #include "common/base/timer_queue.h"
 #include "data_plane/qos/cap_gate.h"
-#include "front_ends/nbd/memory_budget.h"
+#include "front_ends/exports/memory_budget.h"
 #include "front_ends/vhost/block_request.h"
 #include "front_ends/vhost/queue.h"
 
@@ -16,9 +16,9 @@ namespace keel::vhost {
 struct DeviceContext {
   QueuePoller& poller;
   TimerQueue& timers;
-  nbd::MemoryBudget& memory_budget;
+  exports::MemoryBudget& memory_budget;
   Unmapper* unmapper;  // See Mapping.
-  nbd::Volume& volume;
+  exports::Volume& volume;
   std::string serial_number;
   std::function<void()> request_slice;  // Called when the device has work.
   // The volume has paced its completions, so this delays only those that waited for an earlier one.
@@ -44,7 +44,7 @@ class RequestDispatcher {
         ciphertext_memory_(context.memory_budget, [this] { end_memory_wait(); }) {}
 
   void add_ready_queue(Queue& queue);
-  // See nbd::Task.
+  // See exports::Task.
   std::size_t run_slice(std::size_t slice_bytes);
 
   // While it is paused, it takes only recovered requests. Wake the queues after a pause.
@@ -101,7 +101,7 @@ class RequestDispatcher {
   // write, because it takes all the private memory.
   Timer part_timer_{[this] { submit_part(*split_write_); }};
   QueuedRequest* split_write_ = nullptr;
-  nbd::MemoryBudget::Share ciphertext_memory_;
+  exports::MemoryBudget::Share ciphertext_memory_;
   bool needs_memory_ = false;  // For the next request of the first ready queue.
   bool has_guest_run_ = false;
   bool is_paused_ = false;

@@ -27,7 +27,7 @@ class Session : private io::SocketObserver {
   // Saves the session without the delay, unless it is closed.
   ~Session() override;
 
-  // See nbd::Task.
+  // See exports::Task.
   std::size_t run_slice(std::size_t slice_bytes);
   void close();
   // Appends a descriptor of each file that the front end has sent, and returns the connection. It

@@ -28,10 +28,10 @@ enum class Step : std::uint8_t {
   kMaxValue = kRunIterations,  // For ConsumeEnum.
 };
 
-constexpr ServerOptions kOptions{.export_connection_count_max = 4,
-                                 .connection_memory_bytes_max = 128 << 10,
-                                 .export_memory_bytes_max = 256 << 10,
-                                 .preallocated_bytes = 0};
+constexpr exports::ServerOptions kOptions{.export_connection_count_max = 4,
+                                          .connection_memory_bytes_max = 128 << 10,
+                                          .export_memory_bytes_max = 256 << 10,
+                                          .preallocated_bytes = 0};
 
 class Program {
  public:
@@ -125,7 +125,7 @@ class Program {
   FuzzedDataProvider input_;
   TimePoint now_{1s};
   qos::CoreScheduler scheduler_;
-  Server server_{scheduler_, kOptions};
+  exports::Server server_{scheduler_, kOptions};
   MemoryExport disk_{server_, kVolumeBytes};
   std::array<Channel*, 3> channels_{};
 };

@@ -6,7 +6,7 @@
 #include "common/logging/log.h"
 #include "front_ends/vhost/device.h"
 #include "fuzz/support/input.h"
-#include "unit/nbd/memory_volume.h"
+#include "unit/exports/memory_volume.h"
 
 namespace keel::fuzz {
 namespace {
@@ -198,8 +198,8 @@ class Program {
   Host& host_ = get_host();
   TimerQueue timers_;
   vhost::QueuePoller poller_{host_.reactor};
-  nbd::MemoryVolume volume_{16 << 10};
-  nbd::MemoryBudget budget_{kTransferBytesMax};
+  exports::MemoryVolume volume_{16 << 10};
+  exports::MemoryBudget budget_{kTransferBytesMax};
   vhost::DeviceContext context_{poller_, timers_, budget_, nullptr, volume_, "serial", [] {}};
   std::optional<vhost::Device> device_;
   std::uint16_t available_index_ = 0;

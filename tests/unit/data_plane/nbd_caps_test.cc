@@ -14,7 +14,7 @@ constexpr std::uint32_t kRequestBytes = kBlockBytes;
 constexpr std::uint64_t kCapIops = 1000;
 constexpr std::size_t kConnectionCount = 2;
 
-class EngineVolume final : public nbd::Volume {
+class EngineVolume final : public exports::Volume {
  public:
   explicit EngineVolume(client::AttachedVolume& volume) : volume_(volume) {}
 
@@ -87,7 +87,7 @@ class NbdCapsTest : public testing::TestWithParam<CapCase>, private io::Poller {
 
   TestCluster cluster_;
   TestClient client_{cluster_, TestCluster::make_lease(3, GetParam().settings)};
-  nbd::Server server_{client_.get_core_scheduler(), {}};
+  exports::Server server_{client_.get_core_scheduler(), {}};
   std::array<nbd::Channel*, kConnectionCount> channels_{};
   std::vector<TimePoint> reply_times_;
 

@@ -11,7 +11,7 @@
 #include "common/reactor/reactor.h"
 #include "common/reactor/socket_setup.h"
 #include "front_ends/nbd/export.h"
-#include "unit/nbd/memory_volume.h"
+#include "unit/exports/memory_volume.h"
 
 // The server on a real socket, against an independent implementation of the protocol.
 
@@ -55,7 +55,7 @@ class LibnbdTest : public testing::Test {
 
   void exhaust_shared_memory() {
     const std::size_t size_bytes =
-        MemoryBudget::kPrivateBytes + ServerOptions{}.shared_memory_bytes;
+        exports::MemoryBudget::kPrivateBytes + exports::ServerOptions{}.shared_memory_bytes;
     reactor_.call([&] { neighbor_.charge(size_bytes); }).get();
   }
 
@@ -101,9 +101,9 @@ class LibnbdTest : public testing::Test {
   const std::filesystem::path path_ = "/tmp/keel-nbd-test-" + std::to_string(getpid()) + ".sock";
   reactor::Reactor reactor_;
   qos::CoreScheduler scheduler_;
-  Server server_{scheduler_, {.preallocated_bytes = 0}};
-  MemoryBudget::Share neighbor_{server_.get_memory_budget(), [] {}};
-  MemoryVolume volume_{kVolumeBytes};
+  exports::Server server_{scheduler_, {.preallocated_bytes = 0}};
+  exports::MemoryBudget::Share neighbor_{server_.get_memory_budget(), [] {}};
+  exports::MemoryVolume volume_{kVolumeBytes};
   Export export_{server_, "disk é/1", volume_,
                  reactor_.adopt_listener(reactor::open_unix_listener(path_))};
   nbd_handle* handle_ = nbd_create();

@@ -3,18 +3,18 @@
 #include <string_view>
 
 #include "front_ends/nbd/export.h"
+#include "unit/exports/memory_volume.h"
 #include "unit/nbd/memory_socket.h"
-#include "unit/nbd/memory_volume.h"
 
 namespace keel::nbd {
 
 // An export named "disk" whose volume and clients are in memory.
 struct MemoryExport {
-  MemoryExport(Server& server, std::size_t size_bytes)
+  MemoryExport(exports::Server& server, std::size_t size_bytes)
       : volume(size_bytes), nbd_export(server, "disk", volume, clients.listen()) {}
 
   MemoryClients clients;
-  MemoryVolume volume;
+  exports::MemoryVolume volume;
   Export nbd_export;
 };
 

@@ -13,7 +13,7 @@ using enum CommandType;
 class MemoryShortageTest : public ServerFixture {
  protected:
   MemoryShortageTest() {
-    neighbor_.charge(MemoryBudget::kPrivateBytes + kOptions.shared_memory_bytes);
+    neighbor_.charge(exports::MemoryBudget::kPrivateBytes + kOptions.shared_memory_bytes);
   }
 
   void run_for_one_second() {
@@ -37,8 +37,8 @@ class MemoryShortageTest : public ServerFixture {
     run_until_idle();
   }
 
-  MemoryBudget::Share neighbor_{server_.get_memory_budget(), [] {}};
-  MemoryVolume& volume_ = disk_.volume;
+  exports::MemoryBudget::Share neighbor_{server_.get_memory_budget(), [] {}};
+  exports::MemoryVolume& volume_ = disk_.volume;
   Channel& client_ = connect_client(disk_);
 };
 
@@ -78,7 +78,7 @@ TEST_F(MemoryShortageTest, WaitingExportDoesNotKeepOthersFromBorrowing) {
   write_reads(client_, 1, kMebibyte / 2);
   write_reads(client_, 1, kVolumeBytes);
   run_for_one_second();
-  MemoryBudget::Share other_share{server_.get_memory_budget(), [] {}};
+  exports::MemoryBudget::Share other_share{server_.get_memory_budget(), [] {}};
   EXPECT_TRUE(other_share.request_memory(2 * kMebibyte));
 }
 

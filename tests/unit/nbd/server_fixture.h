@@ -15,10 +15,10 @@ inline constexpr std::size_t kMebibyte = 1 << 20;
 class ServerFixture : public testing::Test {
  protected:
   static constexpr std::size_t kVolumeBytes = 4 * kMebibyte;
-  static constexpr ServerOptions kOptions{.export_connection_count_max = 8,
-                                          .connection_memory_bytes_max = kMebibyte,
-                                          .export_memory_bytes_max = 2 * kMebibyte,
-                                          .preallocated_bytes = 0};
+  static constexpr exports::ServerOptions kOptions{.export_connection_count_max = 8,
+                                                   .connection_memory_bytes_max = kMebibyte,
+                                                   .export_memory_bytes_max = 2 * kMebibyte,
+                                                   .preallocated_bytes = 0};
 
   bool run_iteration() {
     for (MemoryExport& entry : exports_) entry.clients.deliver_readiness();
@@ -50,7 +50,7 @@ class ServerFixture : public testing::Test {
 
   TimePoint now_{1s};
   qos::CoreScheduler scheduler_;
-  Server server_{scheduler_, kOptions};
+  exports::Server server_{scheduler_, kOptions};
   std::list<MemoryExport> exports_;
   MemoryExport& disk_ = exports_.emplace_back(server_, kVolumeBytes);
 };

@@ -22,7 +22,7 @@ class TransmissionTest : public ServerFixture {
     return connect_client(exports_.back());
   }
 
-  MemoryVolume& volume_ = disk_.volume;
+  exports::MemoryVolume& volume_ = disk_.volume;
   Channel& client_ = connect_client(disk_);
 };
 
@@ -286,7 +286,7 @@ TEST_F(TransmissionTest, ClientThatReadsNoRepliesHoldsBoundedMemory) {
   run_until_idle();
   // One slice of replies has left the commands for the output buffer.
   EXPECT_LE(volume_.submission_count,
-            kOptions.connection_memory_bytes_max / (16 << 10) + kLongSliceBytes / 4096);
+            kOptions.connection_memory_bytes_max / (16 << 10) + exports::kLongSliceBytes / 4096);
 
   client_.output_bytes_max = 100 * kMebibyte;
   run_until_idle();
@@ -316,8 +316,8 @@ TEST_F(TransmissionTest, ExhaustedExportMemoryDelaysOnlyLargeRequestsOfThatExpor
 }
 
 TEST_F(TransmissionTest, ExhaustedCoreMemoryDelaysOnlyRequestsBeyondThePrivatePart) {
-  MemoryBudget::Share neighbor(server_.get_memory_budget(), [] {});
-  neighbor.charge(MemoryBudget::kPrivateBytes + kOptions.shared_memory_bytes);
+  exports::MemoryBudget::Share neighbor(server_.get_memory_budget(), [] {});
+  neighbor.charge(exports::MemoryBudget::kPrivateBytes + kOptions.shared_memory_bytes);
   write_reads(client_, 10, kMebibyte);
   write_reads(client_, 1, 2 * kMebibyte);
   run_until_idle();
@@ -337,7 +337,7 @@ TEST_F(TransmissionTest, LargeRequestsMoveOneSliceAnIterationAndAreSubmittedWhol
   const auto count_moved_bytes = [&] { return client_.input_offset + reader.output.size(); };
   for (std::size_t moved_bytes = count_moved_bytes(); run_iteration();) {
     const std::size_t previous_bytes = std::exchange(moved_bytes, count_moved_bytes());
-    EXPECT_LE(moved_bytes - previous_bytes, 2 * kShortSliceBytes);
+    EXPECT_LE(moved_bytes - previous_bytes, 2 * exports::kShortSliceBytes);
   }
   EXPECT_EQ(volume_.submission_count, 2);
   EXPECT_EQ(count_written_bytes(), kMebibyte);
@@ -354,12 +354,13 @@ TEST_F(TransmissionTest, SlicesAreShortOnlyBesideConformingWork) {
     return client_.input_offset - previous_offset;
   };
   run_iteration();
-  EXPECT_EQ(measure_slice(), kLongSliceBytes);
+  EXPECT_EQ(measure_slice(), exports::kLongSliceBytes);
 
   write_reads(neighbor, 1, 4096);
   run_iteration();
   run_iteration();
-  for (int iteration = 0; iteration < 10; ++iteration) EXPECT_EQ(measure_slice(), kShortSliceBytes);
+  for (int iteration = 0; iteration < 10; ++iteration)
+    EXPECT_EQ(measure_slice(), exports::kShortSliceBytes);
 }
 
 TEST_F(TransmissionTest, NeighborIsAnsweredInTwoIterationsBesideManyBulkConnections) {
@@ -374,7 +375,7 @@ TEST_F(TransmissionTest, NeighborIsAnsweredInTwoIterationsBesideManyBulkConnecti
   EXPECT_THAT(take_errors(neighbor, 4096), ElementsAre(0));
   std::size_t bulk_bytes = 0;
   for (const Channel* channel : bulk_clients) bulk_bytes += channel->input_offset;
-  EXPECT_LT(bulk_bytes, 3 * kShortSliceBytes);
+  EXPECT_LT(bulk_bytes, 3 * exports::kShortSliceBytes);
 }
 
 TEST_F(TransmissionTest, ExportWithinItsReservationGoesBeforeAllBulkExports) {
@@ -405,7 +406,7 @@ class ReplyBatchTest : public TransmissionTest {
  protected:
   ReplyBatchTest() {
     volume_.is_paused = true;
-    write_reads(client_, ReplyBatch::kCommandCountMin + 1, 512);
+    write_reads(client_, exports::ReplyBatch::kCommandCountMin + 1, 512);
     run_until_idle();
     scheduler_.schedule(other_job_, qos::Priority::kBulk);
   }
@@ -436,7 +437,7 @@ TEST_F(ReplyBatchTest, RepliesWaitUntilTheQueueIsShallow) {
 
 TEST_F(ReplyBatchTest, ReplyWaitsAtMostTheDelayLimit) {
   complete_request();
-  now_ += ReplyBatch::kDelayMax;
+  now_ += exports::ReplyBatch::kDelayMax;
   EXPECT_EQ(take_reply_count(), 1);
 }
 

@@ -11,7 +11,7 @@
 #include "front_ends/vhost/front_end.h"
 #include "support/run_until.h"
 #include "support/temporary_directory.h"
-#include "unit/nbd/memory_volume.h"
+#include "unit/exports/memory_volume.h"
 
 namespace keel::vhost {
 
@@ -128,10 +128,10 @@ class ExportFixture : public testing::Test {
   std::filesystem::path path = directory.get_path() / "socket";
   reactor::Reactor reactor;
   qos::CoreScheduler scheduler;
-  nbd::Server server{scheduler, {.preallocated_bytes = 0}};
+  exports::Server server{scheduler, {.preallocated_bytes = 0}};
   QueuePoller poller{reactor};
   Unmapper unmapper;
-  nbd::MemoryVolume volume{1 << 20};
+  exports::MemoryVolume volume{1 << 20};
   std::optional<Export> volume_export;
   std::unique_ptr<FrontEnd> guest = std::make_unique<FrontEnd>(2, kQueueSize);
   std::deque<GuestRequest> requests;

@@ -50,7 +50,8 @@ class SplitWriteHandoverTest : public ExportFixture {
  protected:
   // The lease moves after the first part of a write that the session has found in its ring.
   SplitWriteHandoverTest() {
-    neighbor_.charge(nbd::MemoryBudget::kPrivateBytes + server.get_options().shared_memory_bytes);
+    neighbor_.charge(exports::MemoryBudget::kPrivateBytes +
+                     server.get_options().shared_memory_bytes);
     volume.resize(2 << 20);
     volume.is_paused = true;
     crash_export();
@@ -66,7 +67,7 @@ class SplitWriteHandoverTest : public ExportFixture {
   }
 
  private:
-  nbd::MemoryBudget::Share neighbor_{server.get_ciphertext_budget(), [] {}};
+  exports::MemoryBudget::Share neighbor_{server.get_ciphertext_budget(), [] {}};
 };
 
 TEST_F(SplitWriteHandoverTest, LaterPartWaitsUntilTheGuestRuns) {

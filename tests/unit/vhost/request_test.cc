@@ -144,8 +144,8 @@ TEST_F(RequestTest, BusyVolumeLeavesRequestsInTheRing) {
 }
 
 TEST_F(RequestTest, WritesBeyondThePrivateMemoryWaitForANeighborsRelease) {
-  nbd::MemoryBudget::Share neighbor(server.get_ciphertext_budget(), [] {});
-  neighbor.charge(nbd::MemoryBudget::kPrivateBytes + server.get_options().shared_memory_bytes);
+  exports::MemoryBudget::Share neighbor(server.get_ciphertext_budget(), [] {});
+  neighbor.charge(exports::MemoryBudget::kPrivateBytes + server.get_options().shared_memory_bytes);
   volume.resize(2 << 20);
   volume.is_paused = true;
   for (int index = 0; index < 3; ++index) submit(Operation::kWrite, 0, 512 << 10);
@@ -165,14 +165,14 @@ TEST_F(RequestTest, WritesBeyondThePrivateMemoryWaitForANeighborsRelease) {
 }
 
 TEST_F(RequestTest, LargeWriteDoesNotWaitForStalledVolumesWithoutLimit) {
-  nbd::MemoryBudget::Share neighbor(server.get_ciphertext_budget(), [] {});
-  neighbor.charge(nbd::MemoryBudget::kPrivateBytes + server.get_options().shared_memory_bytes);
+  exports::MemoryBudget::Share neighbor(server.get_ciphertext_budget(), [] {});
+  neighbor.charge(exports::MemoryBudget::kPrivateBytes + server.get_options().shared_memory_bytes);
   volume.resize(3 << 20);
   volume.is_paused = true;
   const GuestRequest& write = submit(Operation::kWrite, 512, 2 << 20);
   run_until_idle();
   ASSERT_EQ(volume.requests.size(), 1);
-  EXPECT_EQ(volume.requests.front()->length_bytes, nbd::MemoryBudget::kPrivateBytes - 512);
+  EXPECT_EQ(volume.requests.front()->length_bytes, exports::MemoryBudget::kPrivateBytes - 512);
 
   volume.request_count_max = 0;  // The second part gets kBusy.
   volume.is_paused = false;
@@ -186,8 +186,8 @@ TEST_F(RequestTest, LargeWriteDoesNotWaitForStalledVolumesWithoutLimit) {
 }
 
 TEST_F(RequestTest, SplitWriteEndsWithAFailureOrItsConnection) {
-  nbd::MemoryBudget::Share neighbor(server.get_ciphertext_budget(), [] {});
-  neighbor.charge(nbd::MemoryBudget::kPrivateBytes + server.get_options().shared_memory_bytes);
+  exports::MemoryBudget::Share neighbor(server.get_ciphertext_budget(), [] {});
+  neighbor.charge(exports::MemoryBudget::kPrivateBytes + server.get_options().shared_memory_bytes);
   volume.resize(2 << 20);
   volume.is_paused = true;
   const GuestRequest& failed_write = submit(Operation::kWrite, 0, 2 << 20);
@@ -210,8 +210,8 @@ TEST_F(RequestTest, SplitWriteEndsWithAFailureOrItsConnection) {
 }
 
 TEST_F(RequestTest, WritesDoNotWaitForTheMemoryOfNbdClients) {
-  nbd::MemoryBudget::Share neighbor(server.get_memory_budget(), [] {});
-  neighbor.charge(nbd::MemoryBudget::kPrivateBytes + server.get_options().shared_memory_bytes);
+  exports::MemoryBudget::Share neighbor(server.get_memory_budget(), [] {});
+  neighbor.charge(exports::MemoryBudget::kPrivateBytes + server.get_options().shared_memory_bytes);
   volume.resize(2 << 20);
   submit(Operation::kWrite, 0, 2 << 20);
   run_until_idle();
@@ -231,7 +231,7 @@ TEST_F(RequestTest, ChangeToDescriptorsInFlightHasNoEffect) {
 
 // Parsing a write of any size is little work, which does not show whether the volume conforms.
 TEST_F(RequestTest, LargeWriteDoesNotShortenTheStepsOfTheCore) {
-  static_cast<nbd::Task&>(*volume_export).set_qos({.reservation_iops = 250}, 5ms);
+  static_cast<exports::Task&>(*volume_export).set_qos({.reservation_iops = 250}, 5ms);
   EXPECT_EQ(wait_for(submit(Operation::kWrite, 0, 1 << 20)), StatusCode::kOk);
   EXPECT_FALSE(scheduler.has_short_steps());
 }

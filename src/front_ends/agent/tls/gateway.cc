@@ -8,7 +8,7 @@
 
 #include "common/logging/log.h"
 #include "common/reactor/socket_setup.h"
-#include "front_ends/nbd/server.h"
+#include "front_ends/exports/server.h"
 #include "keel/status.h"
 
 namespace keel::agent::tls {
@@ -91,7 +91,7 @@ void Gateway::serve_connection(Connection& connection) {
 }
 
 std::multiset<std::string>::iterator Gateway::add_identity(const std::string& identity) {
-  constexpr std::size_t kCountMax = nbd::ServerOptions{}.export_connection_count_max;
+  constexpr std::size_t kCountMax = exports::ServerOptions{}.export_connection_count_max;
   const std::lock_guard lock(mutex_);
   if (identities_.count(identity) >= kCountMax) {
     throw Error(StatusCode::kUnavailable,

@@ -1,4 +1,4 @@
-#include "front_ends/nbd/payload_pool.h"
+#include "front_ends/exports/payload_pool.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 #include <random>
 #include <vector>
 
-namespace keel::nbd {
+namespace keel::exports {
 namespace {
 
 bool is_overlapping(Bytes first, Bytes second) {
@@ -37,4 +37,4 @@ TEST(PayloadPoolTest, DifferentSizesReuseTheSameMemory) {
 }
 
 }  // namespace
-}  // namespace keel::nbd
+}  // namespace keel::exports

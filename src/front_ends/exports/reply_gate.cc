@@ -1,16 +1,13 @@
-#include "front_ends/nbd/reply_gate.h"
+#include "front_ends/exports/reply_gate.h"
 
-namespace keel::nbd {
+namespace keel::exports {
 
 void ReplyGate::set_settings(const qos::Settings& settings) {
   gate_.set_settings(settings);
   wake_first_waiter();
 }
 
-bool ReplyGate::try_pass(Waiter& waiter, const Command& command) {
-  if (!command.needs_submission()) return true;
-  const std::uint32_t byte_count =
-      command.operation == Operation::kBlockStatus ? 0 : command.get_piece_data().size();
+bool ReplyGate::try_pass(Waiter& waiter, std::uint32_t byte_count) {
   if (waiters_.empty() || &waiters_.front() == &waiter) {
     const TimePoint release_time = gate_.get_release_time(1, byte_count);
     if (release_time <= timers_.get_time()) {
@@ -39,4 +36,4 @@ void ReplyGate::wake_first_waiter() {
   if (!waiters_.empty()) waiters_.front().wake();
 }
 
-}  // namespace keel::nbd
+}  // namespace keel::exports

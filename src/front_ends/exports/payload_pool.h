@@ -7,7 +7,7 @@
 #include "common/base/buffer_pool.h"
 #include "keel/request.h"
 
-namespace keel::nbd {
+namespace keel::exports {
 
 // Recycles one core's contiguous buffers of up to kTransferBytesMax, and must outlive them. It
 // grows to the peak demand and never shrinks, because unmapping stalls the core.
@@ -62,4 +62,4 @@ class PayloadPool {
 
 using Payload = PayloadPool::Payload;
 
-}  // namespace keel::nbd
+}  // namespace keel::exports

@@ -8,9 +8,9 @@
 #include "common/base/timer_queue.h"
 #include "keel/request.h"
 
-namespace keel::nbd {
+namespace keel::exports {
 
-// The storage behind an Export. A completed write must be durable and visible to all later reads:
+// The storage behind an export. A completed write must be durable and visible to all later reads:
 // that is what lets the server advertise multi-conn, and answer flush and FUA without any work.
 class Volume {
  public:
@@ -51,4 +51,4 @@ inline void schedule_retry(TimerQueue& timers, Timer& timer, Status busy_status)
                   timers.get_time() + std::max<Duration>(busy_status.retry_delay, kRetryDelayMin));
 }
 
-}  // namespace keel::nbd
+}  // namespace keel::exports

@@ -4,10 +4,10 @@
 
 #include "data_plane/qos/arrival_curve.h"
 #include "data_plane/qos/core_scheduler.h"
-#include "front_ends/nbd/memory_budget.h"
-#include "front_ends/nbd/payload_pool.h"
+#include "front_ends/exports/memory_budget.h"
+#include "front_ends/exports/payload_pool.h"
 
-namespace keel::nbd {
+namespace keel::exports {
 
 // A slice is what a connection receives or sends in one system call, and an export in one step of
 // the core. A larger one saves system calls and wake-ups: see journal/nbd-slices.md.
@@ -59,7 +59,7 @@ class Task {
   std::size_t unmetered_bytes_ = 0;
 };
 
-// Holds what the Exports of one core share, and must outlive them. They perform I/O only through
+// Holds what the exports of one core share, and must outlive them. They perform I/O only through
 // their sockets and read no clock. Only the thread that polls `scheduler` may use the server or
 // them.
 class Server {
@@ -78,7 +78,8 @@ class Server {
   TimerQueue& get_timers() { return scheduler_.get_timers(); }
   PayloadPool& get_payloads() { return payloads_; }
   MemoryBudget& get_memory_budget() { return memory_budget_; }
-  // For vhost-user-blk, which cannot split its writes, and so must not wait for paused NBD clients.
+  // For vhost-user-blk, which cannot split its writes, and so must not wait for paused socket
+  // clients.
   MemoryBudget& get_ciphertext_budget() { return ciphertext_budget_; }
 
  private:
@@ -89,4 +90,4 @@ class Server {
   MemoryBudget ciphertext_budget_{options_.shared_memory_bytes};
 };
 
-}  // namespace keel::nbd
+}  // namespace keel::exports

@@ -3,9 +3,8 @@
 #include "common/base/intrusive_list.h"
 #include "common/base/timer_queue.h"
 #include "data_plane/qos/cap_gate.h"
-#include "front_ends/nbd/command.h"
 
-namespace keel::nbd {
+namespace keel::exports {
 
 // Paces the replies of one export to its volume's caps as they leave. The volume has paced their
 // completion with a smaller burst, so the gate delays only those that have waited for a full
@@ -24,9 +23,9 @@ class ReplyGate {
 
   void set_settings(const qos::Settings& settings);
 
-  // Returns whether the reply of `command` may be sent, and charges it if so. Otherwise `waiter`
-  // is woken when it should try again, unless it calls cancel_wait.
-  bool try_pass(Waiter& waiter, const Command& command);
+  // Returns whether a reply with `byte_count` bytes of data may be sent, and charges it if so.
+  // Otherwise `waiter` is woken when it should try again, unless it calls cancel_wait.
+  bool try_pass(Waiter& waiter, std::uint32_t byte_count);
   void cancel_wait(Waiter& waiter);
   // Call it when a socket that was full since `start_time` has room again.
   void record_blocked_output(TimePoint start_time);
@@ -43,4 +42,4 @@ class ReplyGate {
   Timer release_timer_{[this] { wake_first_waiter(); }};
 };
 
-}  // namespace keel::nbd
+}  // namespace keel::exports

@@ -4,15 +4,22 @@
 
 #include "common/base/intrusive_list.h"
 #include "common/base/timer_queue.h"
-#include "front_ends/nbd/command.h"
-#include "front_ends/nbd/server.h"
-#include "front_ends/nbd/volume.h"
+#include "front_ends/exports/server.h"
+#include "front_ends/exports/volume.h"
 
-namespace keel::nbd {
+namespace keel::exports {
+
+// A client's request, which may have to wait while the volume is busy.
+class Command : public Request, public ListNode<> {
+ public:
+  // For a command that has waited, during which the volume's size may have become current. Fails
+  // the command and returns true if it is invalid now.
+  virtual bool fail_if_invalid(const Volume& volume) = 0;
+};
 
 // What the connections of one export compete for: memory for their requests, and the volume's
-// queue. NBD has no busy error, so a connection that gets neither stops reading its socket. Waiting
-// connections are served in FIFO order, one request each, so none starves.
+// queue. The protocols have no busy error, so a connection that gets neither stops reading its
+// socket. Waiting connections are served in FIFO order, one request each, so none starves.
 class FlowControl {
  public:
   struct MemoryTag;
@@ -77,4 +84,4 @@ class FlowControl {
   TimePoint split_deadline_;         // Requests do not wait for memory_ until then.
 };
 
-}  // namespace keel::nbd
+}  // namespace keel::exports

@@ -1,8 +1,8 @@
-#include "front_ends/nbd/memory_budget.h"
+#include "front_ends/exports/memory_budget.h"
 
 #include <algorithm>
 
-namespace keel::nbd {
+namespace keel::exports {
 namespace {
 
 std::size_t get_borrowed_bytes(std::size_t used_bytes) {
@@ -49,4 +49,4 @@ void MemoryBudget::Share::wake_first_waiter() {
   if (budget_.has_free_bytes(waiter.awaited_bytes_)) waiter.wake_();
 }
 
-}  // namespace keel::nbd
+}  // namespace keel::exports

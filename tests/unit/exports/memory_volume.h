@@ -9,9 +9,9 @@
 #include "common/base/geometry.h"
 #include "common/io/poller.h"
 #include "data_plane/client/request_data.h"
-#include "front_ends/nbd/volume.h"
+#include "front_ends/exports/volume.h"
 
-namespace keel::nbd {
+namespace keel::exports {
 
 // A volume in memory that completes its requests when it is polled, and checks the server's side of
 // the Volume contract.
@@ -125,4 +125,4 @@ class MemoryVolume : public Volume, public io::Poller {
   std::vector<bool> allocated_blocks_;
 };
 
-}  // namespace keel::nbd
+}  // namespace keel::exports

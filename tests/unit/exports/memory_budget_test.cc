@@ -1,10 +1,10 @@
-#include "front_ends/nbd/memory_budget.h"
+#include "front_ends/exports/memory_budget.h"
 
 #include <gtest/gtest.h>
 
 #include <deque>
 
-namespace keel::nbd {
+namespace keel::exports {
 namespace {
 
 constexpr std::size_t kMebibyte = 1 << 20;
@@ -59,4 +59,4 @@ TEST_F(MemoryBudgetTest, LargeRequestIsNotStarvedByBusyExports) {
 }
 
 }  // namespace
-}  // namespace keel::nbd
+}  // namespace keel::exports

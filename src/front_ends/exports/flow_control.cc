@@ -1,8 +1,9 @@
-#include "front_ends/nbd/flow_control.h"
+#include "front_ends/exports/flow_control.h"
 
 #include <algorithm>
+#include <bit>
 
-namespace keel::nbd {
+namespace keel::exports {
 namespace {
 
 // With it, the memory limits also bound the number of commands: 512 for a connection. More would
@@ -85,11 +86,8 @@ void FlowControl::retry_deferred_commands() {
   while (!submission_waiters_.empty()) {
     Account& account = submission_waiters_.front();
     Command& command = take_front(account.deferred_commands_);
-    if (const auto error = command.validate_again(volume_)) {
-      command.fail(*error);
-    } else if (!try_submit(account, command)) {
+    if (!command.fail_if_invalid(volume_) && !try_submit(account, command))
       return account.deferred_commands_.push_front(command);
-    }
     submission_waiters_.pop_front();
     if (account.deferred_commands_.empty()) {
       account.wake();
@@ -135,4 +133,4 @@ void FlowControl::wake_next_memory_waiter() {
   }
 }
 
-}  // namespace keel::nbd
+}  // namespace keel::exports

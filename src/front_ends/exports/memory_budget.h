@@ -6,7 +6,7 @@
 
 #include "common/base/intrusive_list.h"
 
-namespace keel::nbd {
+namespace keel::exports {
 
 // Bounds the memory that the requests of one core's exports hold. Each export has a private part,
 // which no neighbor can take, and borrows the rest from a shared part. See
@@ -57,4 +57,4 @@ class MemoryBudget {
   IntrusiveList<Share> waiters_;  // Each had borrowed nothing when it asked.
 };
 
-}  // namespace keel::nbd
+}  // namespace keel::exports

@@ -1,11 +1,11 @@
-#include "front_ends/nbd/payload_pool.h"
+#include "front_ends/exports/payload_pool.h"
 
 #include <bit>
 #include <cstring>
 
 #include "common/base/assert.h"
 
-namespace keel::nbd {
+namespace keel::exports {
 
 PayloadPool::PayloadPool(std::size_t preallocated_bytes) : small_buffers_(preallocated_bytes) {
   KEEL_ASSERT(preallocated_bytes <= kTransferBytesMax);
@@ -45,4 +45,4 @@ bool PayloadPool::allocate_run(Region& region, std::size_t size_bytes, Payload& 
   return false;
 }
 
-}  // namespace keel::nbd
+}  // namespace keel::exports

@@ -2,9 +2,9 @@
 
 #include <cstddef>
 
-#include "front_ends/nbd/server.h"
+#include "front_ends/exports/server.h"
 
-namespace keel::nbd {
+namespace keel::exports {
 
 // Serves one Volume to the clients of one listener, in any protocol.
 class VolumeExport : public Task {
@@ -28,4 +28,4 @@ class VolumeExport : public Task {
   virtual bool has_stale_memory() const { return false; }
 };
 
-}  // namespace keel::nbd
+}  // namespace keel::exports

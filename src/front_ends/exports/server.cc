@@ -1,6 +1,6 @@
-#include "front_ends/nbd/server.h"
+#include "front_ends/exports/server.h"
 
-namespace keel::nbd {
+namespace keel::exports {
 namespace {
 
 // Above the work of a 4 KiB write and a flush with system calls of their own. Metering work instead
@@ -32,4 +32,4 @@ Duration Task::run_step() {
   return qos::CoreScheduler::kStepCost * work_bytes / kShortSliceBytes;
 }
 
-}  // namespace keel::nbd
+}  // namespace keel::exports

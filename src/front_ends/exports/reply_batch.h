@@ -6,7 +6,7 @@
 
 #include "data_plane/qos/core_scheduler.h"
 
-namespace keel::nbd {
+namespace keel::exports {
 
 // Holds back the replies of a connection with a deep queue while the core is busy. Each send wakes
 // the client, which takes as long as serving several requests: see journal/nbd-slices.md.
@@ -54,4 +54,4 @@ class ReplyBatch {
   }};
 };
 
-}  // namespace keel::nbd
+}  // namespace keel::exports

@@ -1,0 +1,1 @@
+keel_add_library(exports keel_base keel_qos)
