@@ -7,24 +7,10 @@
 #include "common/base/buffer_pool.h"
 #include "common/base/bytes.h"
 #include "common/base/endpoint.h"
+#include "common/io/packet_port.h"
+#include "common/io/socket_observer.h"
 
 namespace keel::io {
-
-// Notifications only record readiness. The observer transfers bytes and destroys sockets later,
-// from its Poller::poll, where it has the time and decides the order.
-class SocketObserver {
- public:
-  virtual ~SocketObserver() = default;
-
-  // Called when bytes, the end of the stream or an error arrive, and again after each receive that
-  // may have left some. A socket need not repeat it until then, so the observer must remember it. A
-  // listener calls it in every iteration while it has a connection to accept.
-  virtual void on_readable() = 0;
-
-  // Called once after a send that accepted fewer bytes than it was given, when the send buffer has
-  // free space again.
-  virtual void on_writable() {}
-};
 
 struct TransferResult {
   std::size_t byte_count = 0;  // Zero if the call would block.
@@ -70,27 +56,6 @@ class Socket {
   virtual bool has_hung_up() const { return false; }
 };
 
-struct ReceivedDatagram {
-  Bytes bytes;
-  Endpoint source;
-};
-
-// A non-blocking socket whose datagrams may be lost, repeated or reordered.
-class DatagramSocket {
- public:
-  virtual ~DatagramSocket() = default;
-
-  // `observer` must outlive the socket. It is notified in every iteration while datagrams wait.
-  virtual void set_observer(SocketObserver& observer) = 0;
-
-  // Receives up to one datagram into each `datagram_bytes_max` of `storage`. Every call must have
-  // the same arguments. The result is valid until the next call.
-  virtual std::span<const ReceivedDatagram> receive(MutableBytes storage,
-                                                    std::size_t datagram_bytes_max) = 0;
-  // Sends `header` and `payload` as one datagram.
-  virtual void send(const Endpoint& destination, Bytes header, Bytes payload) = 0;
-};
-
 class Listener {
  public:
   virtual ~Listener() = default;
@@ -99,8 +64,10 @@ class Listener {
   virtual void set_observer(SocketObserver& observer) = 0;
   // Returns null if no connection is pending.
   virtual std::unique_ptr<Socket> accept() = 0;
-  // Returns a socket with the listener's address and port, or null if there can be none.
-  virtual std::unique_ptr<DatagramSocket> open_datagram_socket() { return nullptr; }
+  // Returns a UDP port with the listener's address and port, or null if there can be none.
+  virtual std::unique_ptr<PacketPort> open_packet_port(Fragmentation /*fragmentation*/) {
+    return nullptr;
+  }
 };
 
 class Network {
@@ -110,7 +77,8 @@ class Network {
   // Starts to connect and never returns null. A failure makes the socket readable and closed.
   virtual std::unique_ptr<Socket> connect(const Endpoint& endpoint) = 0;
   // Returns null if no socket can be bound to `endpoint`.
-  virtual std::unique_ptr<DatagramSocket> open_datagram_socket(const Endpoint& endpoint) = 0;
+  virtual std::unique_ptr<PacketPort> open_packet_port(const Endpoint& endpoint,
+                                                       Fragmentation fragmentation) = 0;
 };
 
 }  // namespace keel::io

@@ -1,15 +1,20 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <span>
 
 #include "common/base/bytes.h"
 #include "common/base/endpoint.h"
-#include "common/io/network.h"
+#include "common/io/socket_observer.h"
 
 namespace keel::io {
 
-// The payload of one UDP datagram. The receiver may modify it.
+// What happens to a packet that exceeds the MTU of a link: it is lost, or split into IP fragments.
+enum class Fragmentation { kForbidden, kAllowed };
+
+// The payload of one UDP datagram, of 1 to kPacketBytesMax bytes, at any alignment. The receiver
+// may modify it.
 struct ReceivedPacket {
   MutableBytes bytes;
   Endpoint source;
@@ -21,6 +26,8 @@ class PacketPort {
  public:
   // The payload of a 9,000-byte IPv6 packet.
   static constexpr std::size_t kPacketBytesMax = 8952;
+  // After a batch of at least this many packets, more may wait. GRO can make a batch larger.
+  static constexpr std::size_t kBatchPacketCount = 16;
 
   virtual ~PacketPort() = default;
 
@@ -39,11 +46,20 @@ class PacketPort {
   // next call of start_packet, queue_packet or flush_packets. It never fails: a packet for which
   // the port has no space is lost.
   virtual MutableBytes start_packet(const Endpoint& destination, std::size_t bytes_max) = 0;
-  // Queues the first `byte_count` bytes of the buffer from start_packet. Consecutive packets for
-  // one destination cost least if all but the last have the same size.
+  // Queues the first `byte_count` >= 1 bytes of the buffer from start_packet. Consecutive packets
+  // for one destination cost least if all but the last have the same size.
   virtual void queue_packet(std::size_t byte_count) = 0;
   // Sends the queued packets, which the port may also do earlier.
   virtual void flush_packets() = 0;
 };
+
+// The lowest MTU of IPv6, which also serves for a destination without a route.
+inline constexpr std::size_t kMtuBytesMin = 1280;
+
+// Returns the largest packet for `destination` that fits an MTU of `mtu_bytes`.
+inline std::size_t get_payload_bytes_max(std::size_t mtu_bytes, const Endpoint& destination) {
+  const std::size_t header_bytes = destination.is_ipv4() ? 20 + 8 : 40 + 8;
+  return std::min(mtu_bytes - header_bytes, PacketPort::kPacketBytesMax);
+}
 
 }  // namespace keel::io

@@ -6,9 +6,9 @@
 
 #include <algorithm>
 
-#include "common/reactor/datagram_socket.h"
 #include "common/reactor/socket.h"
 #include "common/reactor/socket_setup.h"
+#include "common/reactor/udp_port.h"
 
 namespace keel::reactor {
 namespace {
@@ -52,8 +52,9 @@ std::unique_ptr<io::Socket> Reactor::connect(const Endpoint& endpoint) {
   return adopt_socket(start_tcp_connection(endpoint));
 }
 
-std::unique_ptr<io::DatagramSocket> Reactor::open_datagram_socket(const Endpoint& endpoint) {
-  return open_udp_socket(epoll_, endpoint, /*is_server=*/false);
+std::unique_ptr<io::PacketPort> Reactor::open_packet_port(const Endpoint& endpoint,
+                                                          io::Fragmentation fragmentation) {
+  return open_udp_port(epoll_, endpoint, fragmentation, /*is_server=*/false);
 }
 
 TcpListener Reactor::listen_tcp(const Endpoint& endpoint) {

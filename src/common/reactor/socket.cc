@@ -9,8 +9,8 @@
 
 #include "common/base/assert.h"
 #include "common/logging/log.h"
-#include "common/reactor/datagram_socket.h"
 #include "common/reactor/socket_setup.h"
+#include "common/reactor/udp_port.h"
 
 namespace keel::reactor {
 namespace {
@@ -153,8 +153,8 @@ void StreamListener::log_accept_error(int error_number) {
        {"descriptor_limit", limit.rlim_cur}});
 }
 
-std::unique_ptr<io::DatagramSocket> StreamListener::open_datagram_socket() {
-  return open_udp_socket(epoll_, get_local_endpoint(descriptor_), /*is_server=*/true);
+std::unique_ptr<io::PacketPort> StreamListener::open_packet_port(io::Fragmentation fragmentation) {
+  return open_udp_port(epoll_, get_local_endpoint(descriptor_), fragmentation, /*is_server=*/true);
 }
 
 void StreamListener::start_watching() {

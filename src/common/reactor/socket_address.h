@@ -9,17 +9,22 @@
 
 namespace keel::reactor {
 
-union SocketAddress {
-  sockaddr_un local;  // The largest member is first, so that {} zeroes all bytes.
+union IpSocketAddress {
+  sockaddr_in6 ipv6;  // The largest member is first, so that {} zeroes all bytes.
   sockaddr generic;
   sockaddr_in ipv4;
-  sockaddr_in6 ipv6;
+};
+
+union SocketAddress {
+  sockaddr_un local;
+  sockaddr generic;
+  IpSocketAddress ip;
 };
 
 inline constexpr std::size_t kMappedIpv4Offset = sizeof(in6_addr) - sizeof(in_addr);
 
-inline SocketAddress make_address(const Endpoint& endpoint) {
-  SocketAddress address{};
+inline IpSocketAddress make_address(const Endpoint& endpoint) {
+  IpSocketAddress address{};
   if (endpoint.is_ipv4()) {
     address.ipv4 = {.sin_family = AF_INET, .sin_port = htons(endpoint.port)};
     std::memcpy(&address.ipv4.sin_addr, &endpoint.address[kMappedIpv4Offset], sizeof(in_addr));
@@ -30,8 +35,7 @@ inline SocketAddress make_address(const Endpoint& endpoint) {
   return address;
 }
 
-// Requires an IPv4 or IPv6 address.
-inline Endpoint make_endpoint(const SocketAddress& address) {
+inline Endpoint make_endpoint(const IpSocketAddress& address) {
   Endpoint endpoint;
   if (address.generic.sa_family == AF_INET) {
     endpoint = {kAnyIpv4Endpoint.address, ntohs(address.ipv4.sin_port)};
@@ -44,7 +48,7 @@ inline Endpoint make_endpoint(const SocketAddress& address) {
 }
 
 inline socklen_t get_size(const SocketAddress& address) {
-  return address.generic.sa_family == AF_UNIX ? sizeof address.local : sizeof address.ipv6;
+  return address.generic.sa_family == AF_UNIX ? sizeof address.local : sizeof address.ip;
 }
 
 }  // namespace keel::reactor

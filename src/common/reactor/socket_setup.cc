@@ -88,7 +88,7 @@ FileDescriptor start_connection(const SocketAddress& address) {
 }  // namespace
 
 FileDescriptor start_tcp_connection(const Endpoint& endpoint) {
-  return start_connection(make_address(endpoint));
+  return start_connection({.ip = make_address(endpoint)});
 }
 
 FileDescriptor start_unix_connection(const std::filesystem::path& path) {
@@ -96,11 +96,11 @@ FileDescriptor start_unix_connection(const std::filesystem::path& path) {
 }
 
 FileDescriptor reserve_tcp_port(const Endpoint& endpoint) {
-  return bind_socket(make_address(endpoint), to_string(endpoint));
+  return bind_socket({.ip = make_address(endpoint)}, to_string(endpoint));
 }
 
 FileDescriptor open_tcp_listener(const Endpoint& endpoint) {
-  return open_listener(make_address(endpoint), to_string(endpoint));
+  return open_listener({.ip = make_address(endpoint)}, to_string(endpoint));
 }
 
 FileDescriptor open_unix_listener(const std::filesystem::path& path, mode_t mode) {
@@ -116,7 +116,7 @@ Endpoint get_local_endpoint(const FileDescriptor& descriptor) {
   if (getsockname(descriptor.get(), &address.generic, &size) != 0) {
     throw_system_error("get", "the address of a listener");
   }
-  return make_endpoint(address);
+  return make_endpoint(address.ip);
 }
 
 std::string get_remote_address(int socket) {

@@ -178,7 +178,8 @@ class PollingShard final : public Shard, private io::SocketObserver {
   RequestRouter router_;
   std::unique_ptr<io::Listener> listener_;
   std::optional<transport::DatagramPort> datagram_port_{
-      std::in_place, context_.core, listener_->open_datagram_socket(), wire::Sender::kShard};
+      std::in_place, context_.core, listener_->open_packet_port(io::Fragmentation::kAllowed),
+      wire::Sender::kShard};
   std::vector<VolumeId> queried_volume_ids_;
   std::uint64_t accepted_count_ = 0;
   std::map<std::uint64_t, ClientConnection> connections_;

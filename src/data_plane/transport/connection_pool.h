@@ -53,7 +53,8 @@ class ConnectionPool {
     if (port) return *port;
     return port.emplace(
         context_.scheduler,
-        network_.open_datagram_socket(shard.is_ipv4() ? kAnyIpv4Endpoint : kAnyIpv6Endpoint),
+        network_.open_packet_port(shard.is_ipv4() ? kAnyIpv4Endpoint : kAnyIpv6Endpoint,
+                                  io::Fragmentation::kAllowed),
         wire::Sender::kClient);
   }
 

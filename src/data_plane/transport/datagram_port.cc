@@ -1,5 +1,7 @@
 #include "data_plane/transport/datagram_port.h"
 
+#include <algorithm>
+
 #include "data_plane/transport/transfer_cost.h"
 
 namespace keel::transport {
@@ -22,15 +24,20 @@ void DatagramPort::Route::send_to(const Endpoint& destination, wire::DatagramHea
                                   Bytes payload) const {
   header.challenge = challenge_;
   header.sender = port_.sender_;
-  if (port_.socket_) port_.socket_->send(destination, get_object_bytes(header), payload);
+  if (!port_.socket_) return;
+  const MutableBytes packet =
+      port_.socket_->start_packet(destination, sizeof header + payload.size());
+  std::ranges::copy(payload, std::ranges::copy(get_object_bytes(header), packet.begin()).out);
+  port_.socket_->queue_packet(packet.size());
+  port_.socket_->flush_packets();
 }
 
 void DatagramPort::Route::send_padded_probe() const {
   send({.kind = wire::DatagramKind::kProbe}, kProbePadding);
 }
 
-DatagramPort::DatagramPort(qos::CoreScheduler& scheduler,
-                           std::unique_ptr<io::DatagramSocket> socket, wire::Sender sender)
+DatagramPort::DatagramPort(qos::CoreScheduler& scheduler, std::unique_ptr<io::PacketPort> socket,
+                           wire::Sender sender)
     : scheduler_(scheduler), socket_(std::move(socket)), sender_(sender) {
   if (socket_) socket_->set_observer(*this);
 }
@@ -48,19 +55,19 @@ void DatagramPort::on_readable() {
 Duration DatagramPort::receive_datagrams() {
   scheduler_.end_poll();
   receive_time_ = scheduler_.get_time();
-  const std::span datagrams = socket_->receive(
-      {storage_.get(), kBatchSize * wire::kDatagramBytesMax}, wire::kDatagramBytesMax);
-  was_batch_full_ = datagrams.size() == kBatchSize;
+  const std::span datagrams = socket_->receive_packets();
+  was_batch_full_ = datagrams.size() >= io::PacketPort::kBatchPacketCount;
   Duration cost{};
-  for (const io::ReceivedDatagram& datagram : datagrams) {
+  for (const io::ReceivedPacket& datagram : datagrams) {
     deliver_datagram(datagram);
     cost += get_receive_cost(datagram.bytes.size());
   }
   return cost;
 }
 
-void DatagramPort::deliver_datagram(const io::ReceivedDatagram& datagram) {
+void DatagramPort::deliver_datagram(const io::ReceivedPacket& datagram) {
   wire::DatagramHeader header;
+  if (datagram.bytes.size() > wire::kDatagramBytesMax) return;
   if (!wire::BodyReader{datagram.bytes}.read(header) || header.sender == sender_) return;
   const auto entry = routes_.find(header.challenge);
   if (entry == routes_.end()) return;

@@ -5,7 +5,7 @@
 #include <array>
 #include <memory>
 
-#include "common/io/network.h"
+#include "common/io/packet_port.h"
 #include "data_plane/qos/core_scheduler.h"
 #include "data_plane/wire/datagram.h"
 
@@ -53,7 +53,7 @@ class DatagramPort final : private io::SocketObserver {
   };
 
   // `sender` is this core's role. Without a `socket`, every datagram is lost.
-  DatagramPort(qos::CoreScheduler& scheduler, std::unique_ptr<io::DatagramSocket> socket,
+  DatagramPort(qos::CoreScheduler& scheduler, std::unique_ptr<io::PacketPort> socket,
                wire::Sender sender);
 
   bool is_shard() const { return sender_ == wire::Sender::kShard; }
@@ -62,21 +62,17 @@ class DatagramPort final : private io::SocketObserver {
   bool has_backlog() const { return has_unread_input() && was_batch_full_; }
 
  private:
-  static constexpr std::size_t kBatchSize = 16;
-
   void on_readable() override;
   Duration receive_datagrams();
-  void deliver_datagram(const io::ReceivedDatagram& datagram);
+  void deliver_datagram(const io::ReceivedPacket& datagram);
 
   qos::CoreScheduler& scheduler_;
-  const std::unique_ptr<io::DatagramSocket> socket_;
+  const std::unique_ptr<io::PacketPort> socket_;
   const wire::Sender sender_;
   qos::Job receive_job_{[this] { return receive_datagrams(); }};
   TimePoint receive_time_;
   bool was_batch_full_ = false;
   absl::flat_hash_map<wire::Challenge, Route*> routes_;
-  const std::unique_ptr<std::byte[]> storage_ =
-      std::make_unique_for_overwrite<std::byte[]>(kBatchSize * wire::kDatagramBytesMax);
 };
 
 }  // namespace keel::transport

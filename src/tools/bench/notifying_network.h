@@ -17,30 +17,34 @@ class NotifyingNetwork final : public io::Network {
   std::unique_ptr<io::Socket> connect(const Endpoint& endpoint) override {
     return std::make_unique<NotifyingSocket>(network_.connect(endpoint), on_event_);
   }
-  std::unique_ptr<io::DatagramSocket> open_datagram_socket(const Endpoint& endpoint) override {
-    auto socket = network_.open_datagram_socket(endpoint);
-    if (!socket) return nullptr;
-    return std::make_unique<NotifyingDatagramSocket>(std::move(socket), on_event_);
+  std::unique_ptr<io::PacketPort> open_packet_port(const Endpoint& endpoint,
+                                                   io::Fragmentation fragmentation) override {
+    auto port = network_.open_packet_port(endpoint, fragmentation);
+    if (!port) return nullptr;
+    return std::make_unique<NotifyingPacketPort>(std::move(port), on_event_);
   }
 
  private:
-  class NotifyingDatagramSocket final : public io::DatagramSocket, private io::SocketObserver {
+  class NotifyingPacketPort final : public io::PacketPort, private io::SocketObserver {
    public:
-    NotifyingDatagramSocket(std::unique_ptr<io::DatagramSocket> socket,
-                            const std::function<void()>& on_event)
-        : socket_(std::move(socket)), on_event_(on_event) {}
+    NotifyingPacketPort(std::unique_ptr<io::PacketPort> port, const std::function<void()>& on_event)
+        : port_(std::move(port)), on_event_(on_event) {}
 
     void set_observer(io::SocketObserver& observer) override {
       observer_ = &observer;
-      socket_->set_observer(*this);
+      port_->set_observer(*this);
     }
-    std::span<const io::ReceivedDatagram> receive(MutableBytes storage,
-                                                  std::size_t datagram_bytes_max) override {
-      return socket_->receive(storage, datagram_bytes_max);
+    std::size_t get_packet_bytes_max(const Endpoint& destination) override {
+      return port_->get_packet_bytes_max(destination);
     }
-    void send(const Endpoint& destination, Bytes header, Bytes payload) override {
-      socket_->send(destination, header, payload);
+    std::span<const io::ReceivedPacket> receive_packets() override {
+      return port_->receive_packets();
     }
+    MutableBytes start_packet(const Endpoint& destination, std::size_t bytes_max) override {
+      return port_->start_packet(destination, bytes_max);
+    }
+    void queue_packet(std::size_t byte_count) override { port_->queue_packet(byte_count); }
+    void flush_packets() override { port_->flush_packets(); }
 
    private:
     void on_readable() override {
@@ -48,7 +52,7 @@ class NotifyingNetwork final : public io::Network {
       on_event_();
     }
 
-    const std::unique_ptr<io::DatagramSocket> socket_;
+    const std::unique_ptr<io::PacketPort> port_;
     const std::function<void()>& on_event_;
     io::SocketObserver* observer_ = nullptr;
   };

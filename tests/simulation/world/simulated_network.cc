@@ -4,7 +4,7 @@
 
 #include "common/base/ids.h"
 #include "simulation/world/simulated_connection.h"
-#include "simulation/world/simulated_datagram_socket.h"
+#include "simulation/world/simulated_packet_port.h"
 
 namespace keel::simulation {
 
@@ -107,15 +107,15 @@ std::unique_ptr<io::Socket> NetworkInterface::connect(const Endpoint& endpoint) 
   return std::make_unique<SimulatedSocket>(*this, std::move(connection), 0);
 }
 
-std::unique_ptr<io::DatagramSocket> NetworkInterface::open_datagram_socket(
-    const Endpoint& endpoint) {
+std::unique_ptr<io::PacketPort> NetworkInterface::open_packet_port(
+    const Endpoint& endpoint, io::Fragmentation fragmentation) {
   constexpr std::uint16_t kFirstEphemeralPort = 32768;
   Endpoint local = SimulatedNetwork::get_endpoint(host_, endpoint.port);
   if (endpoint.port == 0) {
     local.port = kFirstEphemeralPort;
-    while (network_.datagram_sockets_.contains(local)) ++local.port;
+    while (network_.packet_ports_.contains(local)) ++local.port;
   }
-  return std::make_unique<SimulatedDatagramSocket>(*this, local);
+  return std::make_unique<SimulatedPacketPort>(*this, local, fragmentation);
 }
 
 std::unique_ptr<io::Listener> NetworkInterface::listen(std::uint16_t port) {
@@ -130,17 +130,17 @@ bool NetworkInterface::poll(TimePoint /*now*/) {
   for (SimulatedSocket* socket : sockets_) {
     if (socket->is_ready()) socket->notify_observer();
   }
-  for (SimulatedDatagramSocket* socket : datagram_sockets_) {
-    if (socket->is_ready()) socket->notify_observer();
+  for (SimulatedPacketPort* port : packet_ports_) {
+    if (port->is_ready()) port->notify_observer();
   }
   return true;
 }
 
 TimePoint NetworkInterface::get_next_deadline() const {
-  may_be_ready_ = may_be_ready_ &&
-                  (std::ranges::any_of(sockets_, &SimulatedSocket::is_ready) ||
-                   std::ranges::any_of(datagram_sockets_, &SimulatedDatagramSocket::is_ready) ||
-                   std::ranges::any_of(listeners_, &SimulatedListener::is_ready));
+  may_be_ready_ =
+      may_be_ready_ && (std::ranges::any_of(sockets_, &SimulatedSocket::is_ready) ||
+                        std::ranges::any_of(packet_ports_, &SimulatedPacketPort::is_ready) ||
+                        std::ranges::any_of(listeners_, &SimulatedListener::is_ready));
   return may_be_ready_ ? kImmediately : kNever;
 }
 

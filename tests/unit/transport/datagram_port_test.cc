@@ -7,18 +7,23 @@
 namespace keel::transport {
 namespace {
 
-struct FakeSocket final : io::DatagramSocket {
+struct FakeSocket final : io::PacketPort {
   void set_observer(io::SocketObserver& new_observer) override { observer = &new_observer; }
-  std::span<const io::ReceivedDatagram> receive(MutableBytes /*storage*/,
-                                                std::size_t /*datagram_bytes_max*/) override {
-    return {&input, 1};
+  std::size_t get_packet_bytes_max(const Endpoint& /*destination*/) override {
+    return kPacketBytesMax;
   }
-  void send(const Endpoint& destination, Bytes /*header*/, Bytes /*payload*/) override {
+  std::span<const io::ReceivedPacket> receive_packets() override { return {&input, 1}; }
+  MutableBytes start_packet(const Endpoint& destination, std::size_t bytes_max) override {
     destination_ports.push_back(destination.port);
+    output.resize(bytes_max);
+    return output;
   }
+  void queue_packet(std::size_t /*byte_count*/) override {}
+  void flush_packets() override {}
 
   io::SocketObserver* observer = nullptr;
-  io::ReceivedDatagram input;
+  io::ReceivedPacket input;
+  std::vector<std::byte> output;
   std::vector<int> destination_ports;
 };
 
@@ -37,7 +42,7 @@ TEST(DatagramPortTest, OnlyNewFramesRedirectTheRepliesOfAShard) {
   // Returns the destinations of the echo, if there is one, and of a reply.
   const auto receive_and_reply = [&](wire::DatagramHeader header, std::uint16_t source_port) {
     header.sender = wire::Sender::kClient;
-    socket.input = {get_object_bytes(header), {.port = source_port}};
+    socket.input = {std::as_writable_bytes(std::span{&header, 1}), {.port = source_port}};
     socket.observer->on_readable();
     scheduler.run_jobs();
     route.send({});
