@@ -27,7 +27,9 @@ void DatagramPort::Route::send_to(const Endpoint& destination, wire::DatagramHea
   if (!port_.socket_) return;
   const MutableBytes packet =
       port_.socket_->start_packet(destination, sizeof header + payload.size());
-  std::ranges::copy(payload, std::ranges::copy(get_object_bytes(header), packet.begin()).out);
+  std::memcpy(packet.data(), &header, sizeof header);
+  // GCC 12's std::ranges::copy from a span of const bytes copies one byte at a time.
+  std::copy(payload.begin(), payload.end(), packet.begin() + sizeof header);
   port_.socket_->queue_packet(packet.size());
   port_.socket_->flush_packets();
 }
