@@ -45,6 +45,7 @@ void Allocator::open(const Superblock& superblock) {
     if (start >= kLogAddress && start + log_segment_block_count_ <= first_address_) continue;
     for (std::uint32_t index = 0; index < log_segment_block_count_; ++index) claim(start + index);
   }
+  update_usable_counts();
 }
 
 Address Allocator::allocate() {
@@ -96,7 +97,7 @@ Address Allocator::allocate_run(std::uint32_t block_count) {
 Address Allocator::allocate_log_segment() {
   const std::uint64_t block_count = io_queue_.get_block_count();
   if (count_missing_log_blocks(block_count) < log_segment_block_count_ ||
-      count_free_blocks(block_count) == 0 || free_count_ == 0) {
+      count_writable_blocks() == 0 || free_count_ == 0) {
     return 0;
   }
   const std::uint64_t mask = get_low_bits(log_segment_block_count_);
@@ -106,6 +107,7 @@ Address Allocator::allocate_log_segment() {
     if ((get_used_word(word_index) & mask) != 0) continue;
     mark_used(word_index, mask);
     log_block_count_ += log_segment_block_count_;
+    update_usable_counts();
     return word_index * kWordBits;
   }
   return 0;
@@ -197,6 +199,7 @@ void Allocator::load_region(std::size_t index, BlockPointer pointer, const Bitma
 void Allocator::request_larger_log() {
   if (io_queue_.get_block_count() < requested_block_count_) return;  // Growth is behind already.
   requested_log_block_count_ = log_block_count_ + std::min(log_block_count_, get_headroom() / 8);
+  update_usable_counts();
 }
 
 std::uint64_t Allocator::get_nominal_log_block_count() const {
@@ -219,24 +222,20 @@ std::uint64_t Allocator::count_usable_blocks(std::uint64_t device_block_count) c
                                                      count_missing_log_blocks(device_block_count));
 }
 
-std::uint64_t Allocator::count_free_blocks(std::uint64_t device_block_count) const {
-  // The checkpoint of an empty store has one page.
-  return subtract_saturating(count_usable_blocks(device_block_count),
-                             std::max(get_demand(), get_overhead_count() + 1));
+void Allocator::update_usable_counts() {
+  usable_count_ = count_usable_blocks(io_queue_.get_block_count());
+  usable_count_limit_ = count_usable_blocks(io_queue_.get_block_count_limit());
 }
 
 StoreUsage Allocator::get_usage() const {
-  const std::uint64_t limit = io_queue_.get_block_count_limit();
-  const std::uint64_t block_count = io_queue_.get_block_count();
   // Checkpoints need the other half of the fixed reserve.
-  const std::uint64_t trim_reserve = get_fixed_reserve(block_count) / 2;
-  return {.capacity_block_count =
-              subtract_saturating(count_usable_blocks(limit), get_overhead_count() + 1),
-          .free_block_count = count_free_blocks(limit),
-          .writable_block_count = count_free_blocks(block_count),
-          .trim_block_count = subtract_saturating(count_usable_blocks(block_count) + trim_reserve,
-                                                  get_committed_count()),
-          .trim_reserve_block_count = trim_reserve};
+  const std::uint64_t trim_reserve = get_fixed_reserve(io_queue_.get_block_count()) / 2;
+  return {
+      .capacity_block_count = subtract_saturating(usable_count_limit_, get_overhead_count() + 1),
+      .free_block_count = count_free_blocks(usable_count_limit_),
+      .writable_block_count = count_writable_blocks(),
+      .trim_block_count = subtract_saturating(usable_count_ + trim_reserve, get_committed_count()),
+      .trim_reserve_block_count = trim_reserve};
 }
 
 // The space to keep writable: 8 MiB in an empty store, 256 MiB to 1 GiB in a large one.
@@ -259,7 +258,7 @@ bool Allocator::has_new_demand() const { return get_demand() != planned_demand_;
 
 bool Allocator::is_waiting_for_growth() const {
   const std::uint64_t block_count = io_queue_.get_block_count();
-  return count_free_blocks(block_count) < kTaskBlockCountMax &&
+  return count_writable_blocks() < kTaskBlockCountMax &&
          block_count < io_queue_.get_block_count_limit();
 }
 
@@ -270,8 +269,8 @@ Duration Allocator::get_write_delay() const {
     return {};
   }
   const std::uint64_t headroom = get_headroom();
-  return compute_write_delay(subtract_saturating(headroom, count_free_blocks(block_count)),
-                             headroom / 4, headroom * 3 / 4);
+  return compute_write_delay(subtract_saturating(headroom, count_writable_blocks()), headroom / 4,
+                             headroom * 3 / 4);
 }
 
 void Allocator::grow_device() {

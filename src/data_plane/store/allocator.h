@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <deque>
 #include <memory>
@@ -74,6 +75,10 @@ class Allocator {
   void adjust_map_page_count(std::int64_t page_count) { map_page_count_ += page_count; }
   std::uint64_t get_map_page_count() const { return map_page_count_; }
   StoreUsage get_usage() const;
+  // Equals get_usage().writable_block_count.
+  std::uint64_t count_writable_blocks() const { return count_free_blocks(usable_count_); }
+  // Call it after the device's size or limit has changed.
+  void update_usable_counts();
 
   // Keeps the device larger than the used space. Throws a Failure if an allocated address lies
   // beyond the device's size limit.
@@ -94,7 +99,10 @@ class Allocator {
   std::uint64_t get_overhead_count() const { return kLogAddress + log_block_count_; }
   std::uint64_t count_missing_log_blocks(std::uint64_t device_block_count) const;
   std::uint64_t count_usable_blocks(std::uint64_t device_block_count) const;
-  std::uint64_t count_free_blocks(std::uint64_t device_block_count) const;
+  std::uint64_t count_free_blocks(std::uint64_t usable_count) const {
+    // The checkpoint of an empty store has one page.
+    return usable_count - std::min(usable_count, std::max(get_demand(), get_overhead_count() + 1));
+  }
   std::uint64_t get_headroom() const;
   std::uint64_t get_target_block_count() const;
   void extend(std::uint64_t end_address);
@@ -107,6 +115,9 @@ class Allocator {
   std::uint64_t first_address_ = 0;
   std::uint64_t end_address_ = 0;  // Of the managed blocks.
   std::uint64_t free_count_ = 0;   // Among the managed blocks.
+  // count_usable_blocks of the device's size and of its limit.
+  std::uint64_t usable_count_ = 0;
+  std::uint64_t usable_count_limit_ = 0;
   std::uint64_t log_block_count_ = 0;
   std::uint64_t requested_log_block_count_ = 0;
   std::uint64_t log_segment_block_count_ = 0;

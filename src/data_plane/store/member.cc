@@ -64,9 +64,9 @@ bool Member::has_space_for(const Write& write) const {
   KEEL_ASSERT(is_valid(write.extent));
   KEEL_ASSERT(write.data.get_block_count() == write.extent.get_data_block_count());
   if (write.extent.kind == ExtentKind::kSnapshot) return true;
-  const StoreUsage usage = context_.allocator.get_usage();
-  if (write.extent.kind != ExtentKind::kData) return usage.trim_block_count > 0;
-  return write.data.get_block_count() <= usage.writable_block_count;
+  if (write.extent.kind != ExtentKind::kData)
+    return context_.allocator.get_usage().trim_block_count > 0;
+  return write.data.get_block_count() <= context_.allocator.count_writable_blocks();
 }
 
 // A stale tail may occupy all writable space, and only the end of the sync frees it. That sync

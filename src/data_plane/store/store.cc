@@ -177,6 +177,7 @@ class DeviceStore final : public Store {
 
   bool poll_components(TimePoint now, bool includes_background) {
     const bool is_resized = store_.io_queue.update_size();
+    if (is_resized) store_.allocator.update_usable_counts();
     const bool has_completion = store_.io_queue.take_completion_flag();
     if (has_completion) store_.reader.check_waiting_jobs();
 
