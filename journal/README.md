@@ -72,6 +72,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [th
 ## Store and media
 
 - [Store: deltas over immutable trees](store-deltas-and-checkpoints.md)
+- [The store at 8 to 16 TiB: format 3](store-format-3.md)
 - [The store's CPU time, and sequential writes](store-cpu.md)
 - [Background work that one volume causes](store-isolation.md)
 - [Trims cost space](trims.md)

@@ -1,0 +1,173 @@
+#include "store_runner.h"
+
+#include <fmt/core.h>
+#include <malloc.h>
+
+#include <cmath>
+#include <cstring>
+#include <deque>
+#include <numeric>
+
+#include "data_plane/media/device_profile.h"
+
+namespace keel::bench {
+namespace {
+
+std::vector<AgedMember> list_members(std::uint64_t member_count, std::uint64_t leaf_count) {
+  std::vector<AgedMember> members;
+  for (std::uint64_t id = 1; id <= member_count; ++id)
+    members.push_back({{.member_id = MemberId{id}, .volume_id = VolumeId{id}}, leaf_count});
+  return members;
+}
+
+std::uint64_t get_heap_bytes() {
+  const auto statistics = mallinfo2();
+  return statistics.uordblks + statistics.hblkhd;
+}
+
+}  // namespace
+
+struct StoreRunner::Read : store::ReadOperation {
+  void on_completion() override {
+    if (blocks[0].state != BlockState::kData) {
+      throw std::runtime_error(fmt::format("block={} has state={}, expected data", block_indexes[0],
+                                           to_integer(blocks[0].state)));
+    }
+    data = {};
+    free_reads->push_back(this);
+  }
+  std::vector<Read*>* free_reads = nullptr;
+};
+
+StoreRunner::StoreRunner(std::uint64_t member_count, std::uint64_t member_leaf_count,
+                         std::uint64_t device_block_count, const store::StoreOptions& options)
+    : member_block_count_(member_leaf_count * store::kLeafEntryCount),
+      sequences_(member_count, member_block_count_ / kChunkBlockCount),
+      options_(options),
+      image_(list_members(member_count, member_leaf_count), device_block_count) {
+  open();
+}
+
+std::uint64_t StoreRunner::crash() {
+  const std::uint64_t heap_bytes = get_heap_bytes();
+  device_.reset();
+  store_.reset();
+  buffer_pool_.reset();
+  return heap_bytes - get_heap_bytes();
+}
+
+void StoreRunner::open() {
+  step_time_ = std::chrono::steady_clock::now();
+  buffer_pool_ = std::make_unique<BufferPool>();
+  device_ = media::apply_profile(std::make_unique<MetadataDevice>(image_), media::kNvmeProfile);
+  store_ = store::open_store(*device_, *buffer_pool_, options_);
+  while (store_->get_status() != store::StoreStatus::kReady) run_step();
+}
+
+void StoreRunner::run_step(TimePoint wake_time) {
+  const auto step_time = std::chrono::steady_clock::now();
+  const Duration cpu_time =
+      step_time - std::exchange(step_time_, step_time) - std::exchange(image_.cpu_time, {});
+  cpu_time_ += cpu_time;
+  const TimePoint deadline =
+      std::min({device_->get_next_deadline(), store_->get_next_deadline(), wake_time});
+  if (deadline == kNever) throw std::runtime_error("the store has stopped: " + store_->get_error());
+  now_ = std::max(now_ + cpu_time, deadline);
+  device_->poll(now_);
+  if (store_->get_next_deadline() <= now_) store_->poll(now_);
+}
+
+void StoreRunner::run_until_idle() {
+  store_->request_commit();
+  while (std::min(device_->get_next_deadline(), store_->get_next_deadline()) != kNever) run_step();
+}
+
+Measurement StoreRunner::measure(const std::function<std::uint64_t()>& action) {
+  image_.counters = {};
+  image_.cpu_time = cpu_time_ = {};
+  step_time_ = std::chrono::steady_clock::now();
+  const TimePoint start_time = now_;
+  const std::uint64_t request_count = action();
+  return {image_.counters, request_count, now_ - start_time, cpu_time_};
+}
+
+// Returns an index into the concatenation of all members.
+std::uint64_t StoreRunner::draw_block(const Load& load) {
+  const std::uint64_t block_count = sequences_.size() * member_block_count_;
+  if (load.pattern == Pattern::kUniform) return generator_() % block_count;
+  if (load.pattern == Pattern::kSequential)
+    return std::exchange(next_block_, (next_block_ + load.block_count) % block_count);
+  // Inverts the continuous approximation of Zipf's law with the exponent 0.99, in each member.
+  std::uniform_real_distribution<double> distribution(
+      std::pow(0.5, 0.01), std::pow(static_cast<double>(member_block_count_) + 0.5, 0.01));
+  const auto rank = static_cast<std::uint64_t>(std::pow(distribution(generator_), 100) - 0.5);
+  return generator_() % sequences_.size() * member_block_count_ +
+         rank * 2654435761 % member_block_count_;
+}
+
+bool StoreRunner::submit_write(std::uint64_t member_index, std::uint64_t block,
+                               std::uint32_t block_count) {
+  const Sequence sequence = take_sequence(member_index);
+  Write write{.extent = {sequence, block, block_count}, .is_verified = true};
+  write.data = buffer_pool_->allocate(block_count);
+  for (std::uint32_t index = 0; index < block_count; ++index) {
+    std::memcpy(write.data.get_block(index).data(), &kDataMagic, sizeof(kDataMagic));
+    write.checksums[index] = data_checksum_;
+  }
+  store::MemberStore& member = get_member(member_index);
+  if (!member.append(std::move(write))) return false;
+  member.settle(sequence);
+  return true;
+}
+
+Measurement StoreRunner::run_load(const Load& load) {
+  std::deque<Read> reads(load.is_write ? 0 : load.depth);
+  std::vector<Read*> free_reads;
+  for (Read& read : reads) {
+    read.free_reads = &free_reads;
+    free_reads.push_back(&read);
+  }
+  std::deque<store::CommitIndex> commits;
+  const auto can_write = [&] {
+    return load.is_write && commits.size() < load.depth / load.batch_size;
+  };
+  const auto run_until = [&](TimePoint wake_time) {
+    run_step(wake_time);
+    while (!commits.empty() && commits.front() <= store_->get_durable_index()) commits.pop_front();
+  };
+
+  return measure([&] {
+    std::uint64_t request_count = 0;
+    std::uint64_t checkpoint_count = 0;
+    TimePoint write_time = now_;
+    while (request_count < load.request_count ||
+           (load.ends_with_checkpoint && image_.checkpoint_count == checkpoint_count)) {
+      checkpoint_count = image_.checkpoint_count;
+      for (; !free_reads.empty(); free_reads.pop_back(), ++request_count) {
+        Read& read = *free_reads.back();
+        const std::uint64_t block = draw_block(load);
+        read.layer = kLiveLayer;
+        read.block_count = load.block_count;
+        std::iota(read.block_indexes.begin(), read.block_indexes.end(),
+                  block % member_block_count_);
+        get_member(block / member_block_count_).read(read);
+      }
+      if (can_write() && write_time <= now_) {
+        for (std::uint32_t index = 0; index < load.batch_size; ++index, ++request_count) {
+          const std::uint64_t block = draw_block(load);
+          if (!submit_write(block / member_block_count_, block % member_block_count_,
+                            load.block_count)) {
+            throw std::runtime_error("the store refused a write; lower --fullness");
+          }
+        }
+        commits.push_back(store_->request_commit());
+        write_time = now_ + load.batch_size * load.block_count * store_->get_write_delay();
+      }
+      run_until(can_write() ? write_time : kNever);
+    }
+    while (!commits.empty() || free_reads.size() < reads.size()) run_until(kNever);
+    return request_count;
+  });
+}
+
+}  // namespace keel::bench
