@@ -1,6 +1,6 @@
 #include "data_plane/transport/datagram_port.h"
 
-#include <algorithm>
+#include <cstring>
 
 #include "data_plane/transport/transfer_cost.h"
 
