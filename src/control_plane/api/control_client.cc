@@ -37,11 +37,38 @@ Error decode_error(const HttpResponse& response) {
 }
 
 // A report changes nothing that a later request has changed, and a late one is still of use.
-bool needs_deadline(const HttpRequest& request) {
+bool is_command(const HttpRequest& request) {
   constexpr auto kReportPaths =
       std::to_array<std::string_view>({kHeartbeatPath, kUsagePath, kReportPath, kDetachPath});
   return request.method != "GET" && std::ranges::count(kReportPaths, request.path) == 0;
 }
+
+// The attempts of a request.
+class AttemptCounter {
+ public:
+  explicit AttemptCounter(const HttpRequest& request)
+      : command_id_(is_command(request) ? generate_request_id() : "") {}
+
+  // Returns the next attempt's HttpRequest::attempt.
+  std::string format_attempt() const {
+    return command_id_.empty() ? "" : fmt::format("{}/{}", command_id_, abandoned_count_ + 1);
+  }
+
+  void record_unavailability(const HttpResponse& response) {
+    if (!command_id_.empty() && response.was_request_sent) ++abandoned_count_;
+  }
+
+  // For an error that has not ended the earlier attempts.
+  Error make_error(StatusCode code, std::string message) const {
+    if (abandoned_count_ > 0)
+      message += "; the outcome is unknown, because an earlier attempt may still take effect";
+    return {code, message};
+  }
+
+ private:
+  const std::string command_id_;
+  std::uint32_t abandoned_count_ = 0;
+};
 
 // Limits a forced attach to the attachments that exist now. The attach itself reports any refusal.
 AttachRequest limit_forced_attach(ControlClient& client, AttachRequest request) {
@@ -85,11 +112,12 @@ class ControlClient::Transport {
   // Returns the body of the first successful response.
   std::string send_with_retries(HttpRequest request) {
     request.query = add_tenant(std::move(request.query));
-    request.has_deadline = needs_deadline(request);
+    AttemptCounter attempts{request};
     const TimePoint deadline = BootClock::now() + retry_timeout_;
     for (Duration backoff = kBackoffMin;; backoff = std::min(2 * backoff, kBackoffMax)) {
       std::vector<std::string> failures;
       while (failures.size() < shared_->http.get_server_count()) {
+        request.attempt = attempts.format_attempt();
         HttpResponse response = shared_->http.send_request(request);
         if (response.status == 200) return std::move(response.body);
         const Error error = decode_error(response);
@@ -97,16 +125,22 @@ class ControlClient::Transport {
           const Duration delay =
               decode_json<ErrorBody>(response.body).retry_delay_ms.value_or(0) * 1ms;
           if (wait_before_retry(delay + backoff, deadline, delay)) continue;
-          throw Error(StatusCode::kUnavailable, error.what());
+          throw attempts.make_error(StatusCode::kUnavailable, error.what());
         }
+        // These can precede the tombstone: the token has been revoked since, or a proxy has
+        // answered.
+        if (response.status == 401 || error.get_code() == StatusCode::kInternal)
+          throw attempts.make_error(error.get_code(), error.what());
         if (error.get_code() != StatusCode::kUnavailable) throw Error(error);
+        attempts.record_unavailability(response);
         failures.push_back(fmt::format("{}: {}", response.url, error.what()));
       }
       if (!wait_before_retry(backoff, deadline)) {
-        throw Error(StatusCode::kUnavailable,
-                    fmt::format("no controller is available ({}); check that a controller and "
-                                "etcd are running",
-                                fmt::join(failures, "; ")));
+        throw attempts.make_error(
+            StatusCode::kUnavailable,
+            fmt::format("no controller is available ({}); check that a controller and "
+                        "etcd are running",
+                        fmt::join(failures, "; ")));
       }
     }
   }

@@ -21,7 +21,8 @@ void exchange_messages(http::ClientConnection& connection, const HttpClientOptio
   http::Request message{request.method, request.path, request.query, options.headers, request.body};
   if (!options.bearer_token.empty())
     message.headers.emplace("Authorization", "Bearer " + options.bearer_token);
-  if (request.has_deadline) {
+  if (!request.attempt.empty()) {
+    message.headers.emplace(kAttemptHeader, request.attempt);
     message.headers.emplace("Expect", "100-continue");
     message.headers.emplace(kTimeoutHeader, std::to_string(options.timeout / 1ms));
     // A request without a body would be complete before the status 100.
@@ -34,6 +35,7 @@ void exchange_messages(http::ClientConnection& connection, const HttpClientOptio
   } catch (const Error& error) {
     response.body = error.what();
   }
+  response.was_request_sent = connection.was_request_sent();
 }
 
 }  // namespace

@@ -37,14 +37,15 @@ struct HttpRequest {
   // If set, receives the response body in pieces until it returns false. It must not throw.
   std::function<bool(std::string_view)> on_data;
   Duration hold_time{};  // How long the server may delay its response on purpose.
-  // Keeps a controller from executing the request after its timeout. See kTimeoutHeader.
-  bool has_deadline = false;
+  // The value of kAttemptHeader for a change, which then also gets kTimeoutHeader.
+  std::string attempt;
 };
 
 struct HttpResponse {
   std::string url;  // The server that was tried.
   int status = 0;   // Zero if it did not answer. The body then describes the failure.
   std::string body;
+  bool was_request_sent = false;  // The server may have received the whole request.
 
   bool is_server_failure() const { return status == 0 || status >= 500; }
 };

@@ -66,6 +66,9 @@ inline constexpr char kCallerHeader[] = "Keel-Caller";
 // once this time has passed since the controller accepted its head. With "Expect: 100-continue",
 // that precedes the client's timeout, wherever the request is delayed and whatever the clocks show.
 inline constexpr char kTimeoutHeader[] = "Keel-Timeout-Ms";
+// COMMAND_ID/NUMBER. All attempts of a command have the same random identifier, and rising numbers
+// from 1. Once an attempt has a result, no earlier one changes anything.
+inline constexpr char kAttemptHeader[] = "Keel-Attempt";
 
 // The body of a request that changes a node's state, or releases a compute host.
 struct NodeSelector {

@@ -45,8 +45,8 @@ struct ControllerDaemon::Components {
     std::ranges::move(listing_api.get_routes(), std::back_inserter(routes));
     std::ranges::move(access_api.get_routes(), std::back_inserter(routes));
     std::ranges::move(snapshot_api.get_routes(), std::back_inserter(routes));
-    return metrics.measure_routes(
-        add_description_routes(database, restore_api.add_routes(std::move(routes))));
+    return metrics.measure_routes(add_tombstones(
+        database, add_description_routes(database, restore_api.add_routes(std::move(routes)))));
   }
 
   const ControllerConfig config;
@@ -65,7 +65,8 @@ struct ControllerDaemon::Components {
        config.tls.certificate_file, config.tls.key_file,
        std::bind_front(&EffectLog::wait_until_durable, &database.get_effect_log()),
        std::bind_front(&HeartbeatBacklog::add_heartbeat, &database.get_heartbeat_backlog()),
-       std::bind_front(&EffectLog::get_database_id, &database.get_effect_log())},
+       std::bind_front(&EffectLog::get_database_id, &database.get_effect_log()),
+       std::bind_front(&Database::get_cached_revision, &database)},
       collect_routes(),
       audit_log};
   RepairRunner repair_runner{

@@ -173,6 +173,7 @@ class ClientConnection::Transport {
     const absl::Cleanup close_socket = [&] {
       if (!stays_open) socket_.close_socket();
     };
+    was_request_sent_ = false;
     socket_.set_timeout(options_.timeout);
     if (!socket_.is_reusable()) open_connection();
     const Message message = build_message(request);
@@ -184,6 +185,7 @@ class ClientConnection::Transport {
       if (message.count(beast::http::field::expect) > 0) {
         if (auto refusal = wait_for_continue(serializer, input)) return *std::move(refusal);
       }
+      was_request_sent_ = true;
       tls_ ? beast::http::write(*tls_, serializer) : beast::http::write(socket_, serializer);
       socket_.set_timeout(options_.timeout + hold_time);
       read_response(parser, input, on_data);
@@ -194,6 +196,8 @@ class ClientConnection::Transport {
     stays_open = parser.keep_alive();
     return {static_cast<int>(parser.get().result_int()), std::move(parser.get().body())};
   }
+
+  bool was_request_sent() const { return was_request_sent_; }
 
   bool probe_server() {
     const absl::Cleanup close_socket = [this] { socket_.close_socket(); };
@@ -291,6 +295,7 @@ class ClientConnection::Transport {
 
   const ClientOptions options_;
   TimedSocket socket_;
+  bool was_request_sent_ = false;
   std::optional<beast::ssl_stream<TimedSocket&>> tls_;
 };
 
@@ -303,6 +308,8 @@ Response ClientConnection::send_request(const Request& request, Duration hold_ti
                                         const BodyReceiver& on_data) {
   return transport_->send_request(request, hold_time, on_data);
 }
+
+bool ClientConnection::was_request_sent() const { return transport_->was_request_sent(); }
 
 bool ClientConnection::probe_server() { return transport_->probe_server(); }
 

@@ -40,6 +40,9 @@ class ClientConnection {
   Response send_request(const Request& request, Duration hold_time = {},
                         const BodyReceiver& on_data = {});
 
+  // Returns whether the server may have received all of the last request.
+  bool was_request_sent() const;
+
   // Returns whether the server closes an empty connection within the timeout, as a running one
   // does. That costs the server no TLS handshake.
   bool probe_server();

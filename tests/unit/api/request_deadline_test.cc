@@ -5,7 +5,6 @@
 
 #include "control_plane/api/control_client.h"
 #include "support/error_matchers.h"
-#include "support/known_issue.h"
 #include "support/loopback_server.h"
 
 namespace keel::api {
@@ -49,6 +48,18 @@ class RequestDeadlineTest : public testing::Test {
  protected:
   static constexpr Duration kAttemptTimeout = 20s;
 
+  // Reads a whole request, sends `response` and closes the connection. Returns kAttemptHeader.
+  std::string receive_attempt(std::string_view response) {
+    RawConnection connection{listener};
+    connection.receive_text("Keel-Attempt: ");
+    const std::string value = connection.receive_text("\r");
+    connection.receive_text(kHeadEnd);
+    connection.send_text(kContinue);
+    connection.receive_text("}");
+    connection.send_text(response);
+    return value.substr(0, value.size() - 1);
+  }
+
   const reactor::FileDescriptor listener = test::open_loopback_listener();
   ControlClient client{
       {{test::get_loopback_url(reactor::get_local_port(listener))}, "token", kAttemptTimeout, 60s}};
@@ -75,19 +86,29 @@ TEST_F(RequestDeadlineTest, RefusalOfTheHeadIsTheResult) {
   client.cancel_calls();
 }
 
-TEST_F(RequestDeadlineTest, AttemptWhoseConnectionIsClosedHasExpiredBeforeTheResult) {
-  const TimePoint start_time = BootClock::now();
+// LateCommitTest shows that the second attempt then ends the first.
+TEST_F(RequestDeadlineTest, AttemptWhoseConnectionIsClosedIsRepeatedUnderTheNextNumber) {
   auto call = std::async(std::launch::async, [&] { client.release_host("host"); });
   // A proxy closes the first connection, and its controller still has the request.
-  for (const std::string_view response : {std::string_view{}, kRefusal}) {
-    RawConnection connection{listener};
-    connection.receive_text(kHeadEnd);
-    connection.send_text(kContinue);
-    connection.receive_text("}");
-    connection.send_text(response);
-  }
+  const std::string first = receive_attempt("");
+  const std::string second = receive_attempt(kRefusal);
   EXPECT_ERROR(call.get(), kConflict, "refused");
-  test::allow_known_issue([&] { EXPECT_GE(BootClock::now() - start_time, kAttemptTimeout); });
+  ASSERT_THAT(first, testing::MatchesRegex("[0-9a-f]{32}/1"));
+  EXPECT_EQ(second, first.substr(0, 33) + "2");
+}
+
+TEST_F(RequestDeadlineTest, AttemptThatSentNoBodyNeedsNoTombstone) {
+  auto call = std::async(std::launch::async, [&] { client.release_host("host"); });
+  RawConnection{listener}.receive_text(kHeadEnd);
+  EXPECT_THAT(receive_attempt(kRefusal), testing::EndsWith("/1"));
+  EXPECT_ERROR(call.get(), kConflict, "refused");
+}
+
+TEST_F(RequestDeadlineTest, CommandWithoutAnAnswerHasAnUnknownOutcome) {
+  auto call = std::async(std::launch::async, [&] { client.release_host("host"); });
+  receive_attempt("");
+  client.cancel_calls();
+  EXPECT_ERROR(call.get(), kUnavailable, "the outcome is unknown");
 }
 
 }  // namespace

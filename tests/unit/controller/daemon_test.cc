@@ -16,7 +16,6 @@
 #include "control_plane/controller/database/record_codec.h"
 #include "support/control_messages.h"
 #include "support/error_matchers.h"
-#include "support/known_issue.h"
 #include "support/loopback_server.h"
 #include "unit/controller/etcd_server.h"
 
@@ -420,9 +419,47 @@ class EtcdProxy {
   test::LoopbackServer server_{std::bind_front(&EtcdProxy::forward_request, this)};
 };
 
+// A command's first attempt goes to a controller whose commit etcd gets late.
 class LateCommitTest : public DaemonTest {
  protected:
+  static constexpr std::string_view kCommandId = "0123456789abcdef";
+
   LateCommitTest() { config.policy.holder_timeout = 1h; }
+
+  // Returns the transaction of `request` that writes `record_key`.
+  std::string hold_first_attempt(api::HttpRequest request, const std::string& record_key) {
+    EtcdProxy proxy{etcd.get_url(), config.etcd_prefix + record_key};
+    ControllerConfig paused_config = config;
+    paused_config.etcd_urls = {proxy.get_url()};
+    paused_config.audit_log = directory.get_path() / "audit.log";
+    paused_config.backup_directory = directory.get_path() / "backup";
+    ControllerDaemon paused{paused_config};
+    api::HttpClient paused_client{{{paused.get_url()}, "token", {}, 10s}};
+    request.attempt = fmt::format("{}/1", kCommandId);
+    wait_until([&] {
+      send_heartbeats();  // A controller counts a node as up once it has seen a heartbeat.
+      paused_client.send_request(request);
+      return proxy.get_held_transaction().has_value();
+    });
+    return proxy.get_held_transaction().value();
+  }
+
+  api::HttpResponse send_attempt(api::HttpRequest request, unsigned attempt_number) {
+    request.attempt = fmt::format("{}/{}", kCommandId, attempt_number);
+    api::HttpResponse response;
+    // Only a slow machine makes the latest attempt unavailable.
+    wait_until([&] {
+      response = send_http(request);
+      return response.status != 503 || response.body.find("has ended") != std::string::npos;
+    });
+    return response;
+  }
+
+  void deliver_transaction(const std::string& transaction) {
+    const api::HttpResponse response = api::HttpClient({{etcd.get_url()}, "", {}, 60s})
+                                           .send_request({"POST", "/v3/kv/txn", transaction});
+    ASSERT_EQ(response.status, 200);
+  }
 };
 
 TEST_F(LateCommitTest, AbandonedAttemptFailsAfterItsRepetitionWasRefused) {
@@ -434,38 +471,67 @@ TEST_F(LateCommitTest, AbandonedAttemptFailsAfterItsRepetitionWasRefused) {
   const std::string node_name = std::ranges::find_if(nodes, [&](const api::Heartbeat& node) {
                                   return node.stores[0].store_id == store_id;
                                 })->node_name;
-
-  EtcdProxy proxy{etcd.get_url(),
-                  fmt::format("{}{}{}", config.etcd_prefix, kNodeKeyPrefix, node_name)};
-  ControllerConfig paused_config = config;
-  paused_config.etcd_urls = {proxy.get_url()};
-  paused_config.audit_log = directory.get_path() / "audit.log";
-  paused_config.backup_directory = directory.get_path() / "backup";
-  ControllerDaemon paused{paused_config};
-  api::HttpClient paused_client{{{paused.get_url()}, "token", {}, 10s}};
-  wait_until([&] {
-    send_heartbeats();  // A controller counts a node as up once it has seen a heartbeat.
-    paused_client.send_request({.method = "POST",
-                                .path = api::kMaintainPath,
-                                .body = api::encode_json(api::NodeSelector{node_name}),
-                                .has_deadline = true});
-    return proxy.get_held_transaction().has_value();
-  });
+  const api::HttpRequest request{"POST", api::kMaintainPath,
+                                 api::encode_json(api::NodeSelector{node_name})};
+  const std::string transaction =
+      hold_first_attempt(request, std::string{kNodeKeyPrefix} + node_name);
 
   // The stripe now depends on the node. Only the volume's record changes.
   wire::LeaseReport report = make_clean_report(lease, 2);
   report.stripes[0] = {.is_clean = false, .is_available = true};
   report.stripes[0].excluded_slot = 1;
   client.report_leases({{report}});
-  EXPECT_ERROR(client.start_maintenance(node_name), kConflict, "is not yet current");
+  EXPECT_THAT(send_attempt(request, 2).body, HasSubstr("is not yet current"));
 
-  const api::HttpResponse response =
-      api::HttpClient({{etcd.get_url()}, "", {}, 60s})
-          .send_request({"POST", "/v3/kv/txn", proxy.get_held_transaction().value()});
-  ASSERT_EQ(response.status, 200);
+  deliver_transaction(transaction);
   const std::vector<api::NodeInfo> infos = client.list_nodes();
-  const api::NodeState state = std::ranges::find(infos, node_name, &api::NodeInfo::name)->state;
-  test::expect_known_issue([&] { EXPECT_EQ(state, api::NodeState::kActive); });
+  EXPECT_EQ(std::ranges::find(infos, node_name, &api::NodeInfo::name)->state,
+            api::NodeState::kActive);
+}
+
+TEST_F(LateCommitTest, AttemptThatArrivesAfterTheRefusalOfItsRepetitionChangesNothing) {
+  ControlClient& client = get_client();
+  const VolumeId volume_id = client.create_volume({"a", kGiB}).volume_id;
+  const wire::Lease lease = client.attach_volume({"a", "host"});
+  const api::HttpRequest deletion{
+      "DELETE", api::kVolumePath, "", {{"volume_id", api::format_volume_id(volume_id)}}};
+  EXPECT_THAT(send_attempt(deletion, 3).body, HasSubstr("is attached"));
+  client.detach_volume(make_clean_report(lease, 1));
+
+  for (const unsigned attempt_number : {1, 2})
+    EXPECT_THAT(send_attempt(deletion, attempt_number).body, HasSubstr("has ended"));
+  EXPECT_EQ(client.list_volumes().size(), 1);
+}
+
+TEST_F(LateCommitTest, CreationThatArrivesAfterTheRefusalOfItsRepetitionCreatesNothing) {
+  get_client().create_volume({"a", kGiB});
+  const api::HttpRequest creation{"POST", api::kVolumesPath,
+                                  api::encode_json(api::CreateVolumeRequest{"a", kGiB})};
+  EXPECT_EQ(send_attempt(creation, 2).status, 409);
+  get_client().delete_volume("a");
+
+  EXPECT_THAT(send_attempt(creation, 1).body, HasSubstr("has ended"));
+  EXPECT_TRUE(get_client().list_volumes().empty());
+}
+
+TEST_F(LateCommitTest, HeldCreationFailsAfterItsRepetitionWasRefused) {
+  api::HttpRequest creation{"POST", api::kVolumesPath,
+                            api::encode_json(api::CreateVolumeRequest{"a", kGiB})};
+  const std::string transaction =
+      hold_first_attempt(creation, get_record_key(VolumeRecord{.name = "a"}));
+  // This refusal changes no record, like one after nodes have fallen silent.
+  creation.body = api::encode_json(api::CreateVolumeRequest{"a", 16'000 * kGiB});
+  EXPECT_EQ(send_attempt(creation, 2).status, 422);
+
+  deliver_transaction(transaction);
+  EXPECT_TRUE(get_client().list_volumes().empty());
+}
+
+TEST_F(LateCommitTest, MalformedAttemptIsRefused) {
+  for (const char* attempt : {"short/1", "0123456789abcdef", "0123456789abcdef/0"}) {
+    EXPECT_THAT(send_http({.method = "DELETE", .path = api::kOrphansPath, .attempt = attempt}).body,
+                HasSubstr("Keel-Attempt must be"));
+  }
 }
 
 }  // namespace

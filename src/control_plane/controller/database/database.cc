@@ -29,7 +29,7 @@ constexpr Duration kReconnectDelay = 50ms;
 // Decoded revisions that wait for the lock. Each has at most one batch.
 constexpr std::size_t kQueuedRevisionCountMax = 64;
 // A batch stays below etcd's limits of 128 operations and 1.5 MiB.
-constexpr std::size_t kBatchWriteCountMax = 100;
+constexpr std::size_t kBatchWriteCountMax = 126;
 constexpr std::size_t kBatchBytesMax = std::size_t{1} << 20;
 
 void check_deadline(TimePoint deadline) {
@@ -54,7 +54,7 @@ bool try_merge_writes(std::vector<EtcdWrite>& batch, std::vector<EtcdWrite>& wri
   for (const auto* part : {&batch, &writes})
     for (const EtcdWrite& write : *part) byte_count += write.value ? write.value->size() : 0;
   const auto has_same_key = [](const EtcdWrite& first, const EtcdWrite& second) {
-    return first.key == second.key;
+    return first.key == second.key && !(first.is_condition && second.is_condition);
   };
   if (batch.size() + writes.size() > kBatchWriteCountMax || byte_count > kBatchBytesMax ||
       absl::c_find_first_of(batch, writes, has_same_key) != batch.end()) {
@@ -246,11 +246,13 @@ void Database::write_heartbeat(const std::string& controller_name,
         std::move(value)}});
 }
 
+Revision Database::get_cached_revision() {
+  const std::shared_lock lock(mutex_);
+  return state_.get_revision();
+}
+
 void Database::catch_up_with_head() {
-  const Revision cached_revision = [&] {
-    const std::shared_lock lock(mutex_);
-    return state_.get_revision();
-  }();
+  const Revision cached_revision = get_cached_revision();
   // The cache is known to include only what was committed before the read started.
   const TimePoint read_time = BootClock::now();
   const EtcdRange head = etcd_.read_range(head_key_);
@@ -294,8 +296,8 @@ void Database::wait_for_revision(std::shared_lock<StateMutex>& lock, Revision re
 bool Database::commit_transaction(const Transaction& transaction) {
   std::vector<EtcdWrite> writes;
   for (const Write& write : transaction)
-    writes.push_back(
-        {config_.etcd_prefix + write.key, encode_record(write.record), write.expected_revision});
+    writes.push_back({config_.etcd_prefix + write.key, encode_record(write.record),
+                      write.expected_revision, write.is_condition});
   // Other controllers contend for these records, and a failed condition fails a whole batch.
   const bool is_contended = absl::c_any_of(transaction, [](const Write& write) {
     return write.key == kAdmissionKey || write.key == kLeaderKey;
@@ -323,7 +325,8 @@ std::optional<Revision> Database::commit_pipelined(std::vector<EtcdWrite> writes
 }
 
 std::optional<Revision> Database::commit_with_head(std::vector<EtcdWrite> writes) {
-  writes.push_back({head_key_, std::to_string(writes.size())});
+  writes.push_back(
+      {head_key_, std::to_string(std::ranges::count(writes, false, &EtcdWrite::is_condition))});
   try {
     return etcd_.commit_writes(writes);
   } catch (const Error&) {

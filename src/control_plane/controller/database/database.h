@@ -67,6 +67,7 @@ class Database {
   // Reads the cache however old it is, so it also works without etcd once the cache is loaded.
   // It waits for the first load only just after the start, and later throws at once.
   void read_cached_state(const std::function<void(const ClusterState&)>& read);
+  Revision get_cached_revision();
 
   // Calls `plan` once on an up-to-date state and submits the result. Returns whether it applied.
   // With `claims_admission`, other writers of the admission record wait for it.

@@ -173,6 +173,7 @@ std::optional<Revision> EtcdClient::commit_writes(std::span<const EtcdWrite> wri
                                     {"result", "EQUAL"},
                                     {"mod_revision", get_etcd_revision(*write.expected_revision)}});
     }
+    if (write.is_condition) continue;
     Json& operation = request["success"].emplace_back();
     if (write.value) {
       operation["request_put"] = {{"key", key}, {"value", absl::Base64Escape(*write.value)}};

@@ -41,6 +41,7 @@ struct EtcdWrite {
   std::optional<std::string> value;  // Absent to delete the key.
   // The revision is zero if the key must not exist, and absent for an unconditional write.
   std::optional<Revision> expected_revision;
+  bool is_condition = false;  // The key is only compared.
 };
 
 // Returns the first key above all that start with `prefix`.

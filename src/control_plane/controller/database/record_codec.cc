@@ -52,6 +52,7 @@ KEEL_JSON_FIELDS(controller::NodeRecord, name, failure_domain, state, instance_i
                  effect_revision, unreported_draining_store_ids, unreported_stores);
 KEEL_JSON_FIELDS(controller::SpaceRelease, store_id, bytes, revision);
 KEEL_JSON_FIELDS(controller::DeletionsRecord, create_request_ids, releases);
+KEEL_JSON_FIELDS(controller::TombstoneRecord, command_id, attempt_number);
 KEEL_JSON_FIELDS(controller::TenantRecord, quota, request_ids);
 KEEL_JSON_FIELDS(controller::TokenRecord, info, is_revoked);
 KEEL_JSON_FIELDS(controller::ClusterKeyRecord, current_id);
@@ -128,6 +129,7 @@ Record decode_value(std::string_view key, const std::string& value) {
   if (key.starts_with(kDeletedIoKeyPrefix)) return decode_envelope<DeletedIoRecord>(value);
   if (key.starts_with(kTenantKeyPrefix)) return decode_envelope<TenantRecord>(value);
   if (key.starts_with(kTokenKeyPrefix)) return decode_envelope<TokenRecord>(value);
+  if (key.starts_with(kTombstoneKeyPrefix)) return decode_envelope<TombstoneRecord>(value);
   if (key == kClusterKeyKey) return decode_envelope<ClusterKeyRecord>(value);
   if (key.starts_with(kOrphanKeyPrefix)) return decode_envelope<OrphanRecord>(value);
   if (key.starts_with(kLoggedVolumeKeyPrefix)) return decode_envelope<LoggedVolumeRecord>(value);

@@ -18,7 +18,7 @@
 #include "control_plane/controller/logic/restore/stored_effects.h"
 #include "control_plane/controller/logic/volumes/volume_update.h"
 #include "control_plane/controller/logic/volumes/volumes.h"
-#include "control_plane/controller/server/request_deadline.h"
+#include "control_plane/controller/server/request_headers.h"
 #include "keel/status.h"
 
 namespace keel::controller {
@@ -89,8 +89,12 @@ std::string Api::create_volume(const ApiRequest& request) {
   creation.check_access = [&](const Context& context) {
     Context scoped = scope_context(context, request);
     // The plan runs again after its commit, and then only describes the volume.
-    if (scoped.find_volume(creation.request.name) == nullptr)
+    if (scoped.find_volume(creation.request.name) == nullptr) {
       check_request_deadline(request.deadline);
+      // The commit needs no condition on the tombstone, which would halve the batches: it requires
+      // the admission record's revision, and a repetition claims that record before it plans.
+      if (request.attempt) check_attempt(context.state, *request.attempt);
+    }
     if (const std::string evidence = database_.describe_loss_evidence(); !evidence.empty())
       throw Error(StatusCode::kConflict, evidence);
     return scoped;

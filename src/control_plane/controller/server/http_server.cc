@@ -11,7 +11,7 @@
 #include "control_plane/controller/server/caller_limiter.h"
 #include "control_plane/controller/server/error_response.h"
 #include "control_plane/controller/server/held_response.h"
-#include "control_plane/controller/server/request_deadline.h"
+#include "control_plane/controller/server/request_headers.h"
 #include "control_plane/http/server.h"
 #include "control_plane/http/worker_pool.h"
 
@@ -39,6 +39,7 @@ struct Call {
   std::string audit_object;
   std::shared_ptr<HeldResponse> held_response;
   TimePoint deadline = TimePoint::max();
+  std::optional<Attempt> attempt;
 };
 
 // Returns the response of `stage`, which was queued at `queue_time`, or that of its exception.
@@ -77,7 +78,7 @@ http::Response run_route(const Route& route, Call& call) {
   check_request_deadline(call.deadline);
   return {200, route.handle_request({call.request.body, call.request.query, *call.token,
                                      std::move(tenant), call.audit_object, hold_response,
-                                     call.deadline})};
+                                     call.deadline, call.attempt})};
 }
 
 reactor::FileDescriptor open_listener(const Endpoint& endpoint) try {
@@ -183,8 +184,10 @@ class HttpServer::Dispatcher {
         total_body_bytes_,
         std::min<std::uint64_t>(call->exchange->content_length.value_or(UINT64_MAX),
                                 body_bytes_max));
-    // This precedes the status 100, and so the start of the client's timeout.
+    // These precede the status 100, and so the start of the client's timeout and its repetition.
     call->deadline = compute_request_deadline(call->request);
+    if (route.is_audited()) call->attempt = parse_attempt(call->request, *call->token);
+    if (call->attempt) call->attempt->start_revision = options_.get_cached_revision();
     call->exchange->read_body(body_bytes_max, [this, &route, call] { submit_call(route, call); });
   }
 

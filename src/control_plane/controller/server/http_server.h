@@ -29,6 +29,7 @@ struct HttpServerOptions {
   // and while a TLS handshake waits for a thread.
   std::function<std::shared_ptr<void>()> track_heartbeat = [] { return nullptr; };
   std::function<std::string()> get_database_id = [] { return std::string{}; };
+  std::function<Revision()> get_cached_revision = [] { return Revision{}; };
 };
 
 // Serves JSON over HTTPS, from construction to destruction.

@@ -5,7 +5,7 @@
 #include "common/logging/log.h"
 #include "control_plane/controller/logic/access/tokens.h"
 #include "control_plane/controller/logic/restore/stored_effects.h"
-#include "control_plane/controller/server/request_deadline.h"
+#include "control_plane/controller/server/request_headers.h"
 
 namespace keel::controller {
 namespace {
@@ -32,12 +32,29 @@ void check_token(Database& database, const ApiRequest& request) {
   database.read_recent_state([&](const Context& context) { scope_context(context, request); });
 }
 
+std::vector<Route> add_tombstones(Database& database, std::vector<Route> routes) {
+  for (Route& route : routes) {
+    route.handle_request = [&database, handle_request = std::move(route.handle_request)](
+                               const ApiRequest& request) {
+      if (request.attempt && request.attempt->number > 1) {
+        database.execute_write(
+            [&](const Context& context) { return plan_tombstone(context.state, *request.attempt); },
+            {});
+      }
+      return handle_request(request);
+    };
+  }
+  return routes;
+}
+
 std::string RequestExecutor::execute_plan(const ApiRequest& request, const Database::Planner& plan,
                                           const Database::Reader& read, Execution execution) {
   (database_.*execution)(
       [&](const Context& context) {
         Transaction transaction = plan ? plan(scope_context(context, request)) : Transaction{};
-        if (!transaction.empty()) check_request_deadline(request.deadline);
+        if (transaction.empty()) return transaction;
+        check_request_deadline(request.deadline);
+        if (request.attempt) add_attempt_condition(context.state, *request.attempt, transaction);
         return transaction;
       },
       [&](const Context& context) {

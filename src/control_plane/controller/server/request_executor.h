@@ -23,6 +23,10 @@ Context scope_context(const Context& context, const ApiRequest& request);
 // be of any age. Throws Error as scope_context does, and with kUnavailable without etcd.
 void check_token(Database& database, const ApiRequest& request);
 
+// Returns `routes`, which then end a command's earlier attempts before they handle a repetition.
+// `database` must outlive them.
+std::vector<Route> add_tombstones(Database& database, std::vector<Route> routes);
+
 // The base of classes that serve routes. It runs their plans and replies with scope_context.
 class RequestExecutor {
  protected:

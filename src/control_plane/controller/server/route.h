@@ -8,6 +8,7 @@
 #include "common/base/ids.h"
 #include "common/base/time.h"
 #include "control_plane/api/access.h"
+#include "control_plane/controller/logic/access/attempts.h"
 
 namespace keel::controller {
 
@@ -24,6 +25,7 @@ struct ApiRequest {
   // Keeps a short response from being sent until the returned function is called, on any thread.
   std::function<std::function<void()>()> hold_response;
   TimePoint deadline = TimePoint::max();  // See check_request_deadline.
+  std::optional<Attempt> attempt;
   TimePoint start_time = BootClock::now();
 };
 

@@ -152,7 +152,8 @@ const typename Map::mapped_type& get_or_empty(const Map& map, const typename Map
 void ClusterState::apply_writes(Revision revision, const Transaction& writes, TimePoint now) {
   KEEL_ASSERT(revision > revision_);
   revision_ = revision;
-  for (const Write& write : writes) apply_record(write.key, revision, write.record, now);
+  for (const Write& write : writes)
+    if (!write.is_condition) apply_record(write.key, revision, write.record, now);
 }
 
 void ClusterState::load_record(const std::string& key, Revision key_revision,
@@ -176,6 +177,11 @@ void ClusterState::finish_snapshot(Revision revision, TimePoint now) {
 Revision ClusterState::get_key_revision(std::string_view key) const {
   const auto entry = key_revisions_.find(absl::string_view{key.data(), key.size()});
   return entry == key_revisions_.end() ? Revision{} : entry->second;
+}
+
+const TombstoneRecord* ClusterState::find_tombstone(const std::string& key) const {
+  const auto entry = tombstones_.find(key);
+  return entry == tombstones_.end() ? nullptr : &entry->second;
 }
 
 bool ClusterState::can_commit(const Transaction& transaction) const {
@@ -354,6 +360,8 @@ void ClusterState::apply_record(const std::string& key, Revision revision, const
     tenant_usages_.erase(key.substr(kTenantKeyPrefix.size()));
   } else if (const auto* token = std::get_if<TokenRecord>(&record)) {
     tokens_[token->info.sha256] = *token;
+  } else if (const auto* tombstone = std::get_if<TombstoneRecord>(&record)) {
+    tombstones_[key] = *tombstone;
   } else if (const auto* cluster_key = std::get_if<ClusterKeyRecord>(&record)) {
     cluster_key_ = *cluster_key;
   } else if (const auto* restore = std::get_if<RestoreRecord>(&record)) {

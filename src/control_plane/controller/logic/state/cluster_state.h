@@ -258,6 +258,7 @@ class ClusterState {
   }
 
   const std::optional<LeaderRecord>& get_leader() const { return leader_; }
+  const TombstoneRecord* find_tombstone(const std::string& key) const;
   const AdmissionRecord& get_admission() const { return admission_; }
 
  private:
@@ -317,6 +318,7 @@ class ClusterState {
   std::map<std::string, LoggedVolumeRecord> logged_volumes_;
   std::optional<LeaderRecord> leader_;
   AdmissionRecord admission_;
+  absl::flat_hash_map<std::string, TombstoneRecord> tombstones_;  // By key.
 };
 
 }  // namespace keel::controller

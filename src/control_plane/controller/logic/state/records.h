@@ -413,6 +413,12 @@ struct DeletedIoRecord {
   std::vector<DeletedAccount> accounts{};
 };
 
+// Ends the attempts of a command below attempt_number. See attempts.h.
+struct TombstoneRecord {
+  std::string command_id;
+  std::uint32_t attempt_number = 0;
+};
+
 struct TenantRecord {
   api::Quota quota;
   std::vector<std::string> request_ids;  // The request_id of recent changes, the latest last.
@@ -491,10 +497,10 @@ struct OrphanRecord {
 };
 
 // std::monostate deletes the key.
-using Record =
-    std::variant<std::monostate, VolumeRecord, SnapshotRecord, NodeRecord, LeaderRecord,
-                 AdmissionRecord, DeletionsRecord, TenantRecord, TokenRecord, ClusterKeyRecord,
-                 RestoreRecord, OrphanRecord, DeletedIoRecord, LoggedVolumeRecord, IdentityRecord>;
+using Record = std::variant<std::monostate, VolumeRecord, SnapshotRecord, NodeRecord, LeaderRecord,
+                            AdmissionRecord, DeletionsRecord, TenantRecord, TokenRecord,
+                            ClusterKeyRecord, RestoreRecord, OrphanRecord, DeletedIoRecord,
+                            LoggedVolumeRecord, IdentityRecord, TombstoneRecord>;
 
 inline constexpr std::string_view kVolumeKeyPrefix = "volumes/";
 inline constexpr std::string_view kSnapshotKeyPrefix = "snapshots/";
@@ -503,6 +509,7 @@ inline constexpr std::string_view kDeletionsKeyPrefix = "deletions/";
 inline constexpr std::string_view kDeletedIoKeyPrefix = "deleted-io/";
 inline constexpr std::string_view kTenantKeyPrefix = "tenants/";
 inline constexpr std::string_view kTokenKeyPrefix = "tokens/";
+inline constexpr std::string_view kTombstoneKeyPrefix = "tombstones/";
 inline constexpr std::string_view kClusterKeyKey = "cluster-key";
 inline constexpr std::string_view kOrphanKeyPrefix = "orphans/";
 inline constexpr std::string_view kLoggedVolumeKeyPrefix = "logged-volumes/";
@@ -533,6 +540,7 @@ struct Write {
   // The revision of the key's last write, or zero if the key must not exist.
   Revision expected_revision{};
   Record record;
+  bool is_condition = false;  // The key must have expected_revision, and is not written.
 };
 
 // Applies at one revision if every expected_revision holds, and otherwise not at all.
