@@ -16,6 +16,6 @@ on the source would wait for it to add another.
 **Cost.** The pause of such a handover includes one durable write of the record.
 
 **What remains.** If the save fails or takes 2 s, the handover proceeds, because a full or hung state directory must not stop the migrated guest. After a failure it
-leaves [a marker elsewhere](refused-records-are-lost-at-a-crash.md). A crash during a hang still loses the record.
+leaves [a marker elsewhere](refused-records-are-lost-at-a-crash.md). That entry also has the later fix, after which the handover waits for either record.
 
 **Tests.** `test_record_of_the_handover_precedes_the_first_write_of_the_destination` and `test_handover_proceeds_if_its_record_cannot_be_saved`.

@@ -35,14 +35,14 @@ The order of writes no longer depends on time.
 first write arrives between its successor's handshake and first write, the successor must reconnect. A connection remembers 1,024 read ranges
 exactly and the rest as one, so after more reads a first write can close it needlessly.
 
-## What remains, and a fix that was undone
+## The remaining two cases, and a fix that was first undone
 
 A successor that only reads can see the dead client's writes arrive, and one that reconnects by itself keeps its stale view. And if A has
 written, B connects, and then B's first write arrives, the agent receives the same bytes whether A or B is the dead one. It serves B, as every
 failover needs, so it cannot protect A.
 
 The agent need not decide which one is dead. It can close the connection, since a live client reconnects, and only a handshake shows that a
-client is alive. [A patch](../experiments/tcp-readers-exclude-writers.patch) replaced the fourth rule with two, and passed both expected failures:
+client is alive. A patch replaced the fourth rule with two, and passed both expected failures:
 
 | A TCP write closes its connection if | Closes the case of a successor that |
 |---|---|
@@ -61,5 +61,22 @@ the open cases take a death, a delay and a successor that was started without a 
 | The earlier writer wins | A dead client's backlog would close its successor in most failovers |
 | A TLS key update as a probe, which no proxy can answer | Not built: a client need answer only before its next data, and may be waiting for the reply |
 
-**Tests.** `WriterExclusionTest`, whose `Delayed*` are the expected failures, and `test_dead_tcp_client.py`. `test_tcp_stall.py` covers the last
+## The key tells a reader from a successor
+
+The patch is now in place. What NBD cannot say, the address does: each attachment has a second socket, and over TCP a second key, whose
+connections cannot write and count in no rule.
+
+| Option | Result |
+|---|---|
+| A second export name on the same socket | Rejected: a backup would still hold the right to write, and would count as a former client that blocks the next attach |
+| A second socket and key | Chosen. The gateway only selects the socket, so it needs no new option, and a client cannot raise its own rights |
+
+Read-only connections have their own limit of 128, because a leaking backup job could otherwise keep the writer from reconnecting. The service
+manager does not keep the second socket, so a restart refuses new readers for a moment.
+
+**Cost.** One more descriptor for each NBD attachment. An export without a writable TCP connection does no further work for a request. A
+reader that stays on the writable URI disconnects a TCP writer, which is an upgrade step. A live migration on one TCP export pauses the
+source's first write after the destination's connection for 1 s. A reader on the read-only URI can still see a dead writer's last writes arrive.
+
+**Tests.** `WriterExclusionTest`, `test_nbd_tls.py` and `test_dead_tcp_client.py`. `test_tcp_stall.py` covers the last
 two scripts.

@@ -15,7 +15,15 @@ the packaged service. The next agent reads both places. A successful save remove
 
 **Cost.** One `unlink` for each save of a record.
 
-**What remains.** They are still lost if the state directory hangs instead of failing, or if the `socket_directory` refuses them too. By default that is the state directory itself.
+**Second fix.** They were still lost if the state directory hung instead of failing, or if the `socket_directory` refused them too: after 2 s or two errors, the agent
+proceeded. Both timeouts are deleted. A new client and a handover wait for their record, and a forced detach that cannot record its running clients is refused. A failed
+record is repeated, and a client that is recorded already overtakes it, so the guests of a restarted agent reconnect although both directories are full.
+
+Closing the new connection instead would fail a guest's start for a fault that may last a second.
+
+**Cost of the second fix.** None while a directory works, since the record already preceded the service. While the state directory hangs, no client connects to a writable
+export of that host and no vhost-user-blk guest migrates away. Connected clients and the read-only URIs are not affected.
 
 **Tests.** `test_client_is_known_after_a_crash_although_the_state_directory_refused_its_record`, `AgentTest.HandoverSurvivesARestartAlthoughItsSaveFailed` and
-`test_handover_proceeds_if_its_record_cannot_be_saved`. `test_client_is_known_after_a_crash_although_the_state_directory_hung` is the expected failure.
+`test_handover_proceeds_if_its_record_cannot_be_saved`. The second fix has `test_client_is_known_after_a_crash_although_the_state_directory_hung`, `test_new_client_waits_while_no_directory_records_it`,
+`test_forced_detach_is_refused_while_no_directory_records_its_clients` and `test_handover_waits_while_no_directory_records_it`.

@@ -99,7 +99,7 @@ def test_no_secret_is_in_etcd_logs_or_process_arguments(cluster):
     secret_texts = [tenant.token, lease["volume_key"], lease["stripes"][0]["signature"]]
     for pattern in "*/*.token", "credentials/cluster.*", "agent/state/*.psk":
         secret_texts += [path.read_text() for path in cluster.directory.glob(pattern)]
-    assert len(secret_texts) == 12
+    assert len(secret_texts) == 13
 
     errors = ApiClient(cluster, tenant.token + "0").get_error("volume", "list")
     errors += administrator.get_error("token", "revoke", tenant.token)

@@ -48,9 +48,29 @@ def test_delayed_write_does_not_replace_the_successors(shared_cluster, successor
     dead_client = CheckedDisk(export.uri.replace(f":{export.address[1]}/", f":{proxy.port}/"))
     proxy.is_forwarding.clear()
     cookie = dead_client.handle.aio_pwrite(bytearray(b"A" * BLOCK_BYTES), 0)
-    if successor_kind == "new_tcp":
+    if successor_kind == "open_tcp":
+        with pytest.raises(nbd.Error):  # Only a handshake shows which of the two is alive.
+            successor.handle.pwrite(bytes(BLOCK_BYTES), 0)
+    if successor_kind != "unix":
         successor.connect(uri)
     successor.write_range(0, BLOCK_BYTES)
+    proxy.is_forwarding.set()
+    with pytest.raises(nbd.Error):
+        dead_client.wait_for_request(cookie)
+    successor.verify_volume()
+
+
+@pytest.mark.parametrize("successor_kind", ["tcp", "unix"])
+def test_delayed_write_does_not_follow_the_successors_read(shared_cluster, successor_kind):
+    name = f"{successor_kind}-reader"
+    export = TcpExport(shared_cluster, name)
+    proxy = PausingProxy(export.address)
+    dead_client = CheckedDisk(export.uri.replace(f":{export.address[1]}/", f":{proxy.port}/"))
+    proxy.is_forwarding.clear()
+    cookie = dead_client.handle.aio_pwrite(bytearray(b"A" * BLOCK_BYTES), 0)
+    successor = CheckedDisk(
+        export.uri if successor_kind == "tcp" else shared_cluster.attach_volume(name))
+    successor.verify_volume()
     proxy.is_forwarding.set()
     with pytest.raises(nbd.Error):
         dead_client.wait_for_request(cookie)
@@ -72,6 +92,7 @@ def test_qemu_takes_over_from_a_writer_that_changed_what_it_had_read(
         stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     print("read 0 512", file=destination.stdin, flush=True)
     assert "read 512/512" in destination.stdout.readline()
+    source.connect(export.uri)  # As the source's QEMU does, once the agent has closed it.
     source.write_range(0, BLOCK_BYTES)
     output, _ = destination.communicate("write -P 7 1M 4k\n", TIMEOUT_SECONDS)
     assert "wrote 4096/4096" in output

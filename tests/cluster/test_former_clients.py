@@ -4,6 +4,7 @@ import json
 import os
 import resource
 import subprocess
+import select
 import sys
 import time
 from pathlib import Path
@@ -11,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from checked_disk import create_filled_volume
+from checked_disk import CheckedDisk
 from harness import KEEL_BINARY, wait_until
 
 CLIENT_SCRIPT = """
@@ -42,10 +44,6 @@ while sys.stdin.readline():
         print("connected", flush=True)
         sys.stdin.readline()
 """
-
-
-class UnknownClientError(Exception):
-    pass
 
 
 @pytest.fixture
@@ -276,8 +274,36 @@ def test_client_is_known_after_a_crash_although_the_state_directory_refused_its_
     cluster.attach_volume("data", "--force", "--allow-reconnect")
 
 
-@pytest.mark.xfail(reason="the agent serves a client whose record takes over 2 s",
-                   raises=UnknownClientError, strict=True)
+def test_new_client_waits_while_no_directory_records_it(cluster, start_process):
+    cluster.create_volume("data", "1MiB")
+    path = cluster.attach_volume("data").rpartition("=")[2]
+    fallback_path = Path(path).parent / "state-fallback"
+    for obstacle_path in cluster.directory / "agent/state/clients", fallback_path:
+        obstacle_path.touch()
+    client = start_process(sys.executable, "-c", RECONNECTING_CLIENT_SCRIPT, path,
+                           stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    print("connect", file=client.stdin, flush=True)
+    assert not select.select([client.stdout], [], [], 5)[0]
+    assert CheckedDisk(cluster.attach_volume("data", "--read-only-uri")).read_range(0, 1) == b"\0"
+    fallback_path.unlink()
+    assert client.stdout.readline()
+
+
+def test_forced_detach_is_refused_while_no_directory_records_its_clients(cluster, start_client):
+    cluster.create_volume("data", "1MiB")
+    client = start_client()
+    socket_directory = Path(cluster.attach_volume("data").rpartition("=")[2]).parent
+    obstacle_paths = [directory / "disconnected-clients" for directory in (
+        cluster.directory / "agent/state", socket_directory / "state-fallback")]
+    for path in obstacle_paths:
+        path.mkdir(parents=True)
+    result = cluster.run_keel("volume", "detach", "data", "--force", expected_exit_code=None)
+    assert result.returncode != 0 and "cannot record" in result.stderr
+    obstacle_paths[1].rmdir()
+    cluster.detach_volume("data", "--force")
+    check_attach_is_refused(cluster, client)
+
+
 def test_client_is_known_after_a_crash_although_the_state_directory_hung(
         cluster, start_process, run_on_second_host):
     cluster.create_volume("data", "1MiB")
@@ -292,16 +318,15 @@ def test_client_is_known_after_a_crash_although_the_state_directory_hung(
     wait_until(lambda: not record_path.exists(), "a scan has removed the client")
     os.mkfifo(record_path)  # Its open blocks.
     print("connect", file=client.stdin, flush=True)
-    assert client.stdout.readline()
+    is_served = select.select([client.stdout], [], [], 5)[0]
     cluster.run_dev("kill", "agent")
     record_path.unlink()
     run_on_second_host("volume", "attach", "data", "--force")
     cluster.run_dev("start", "agent")
     body = json.dumps({"volume_name": "data", "force": True})
     status, reply = cluster.call_agent("POST", "/v1/attach", body)
-    if status == 200:
-        raise UnknownClientError
-    assert f"process {client.pid} " in str(reply)
+    # A client that has not even got the greeting has nothing to repeat.
+    assert not is_served or (status != 200 and f"process {client.pid} " in str(reply))
 
 
 def test_clients_are_recorded_while_a_standby_waits_for_a_controller(

@@ -25,6 +25,7 @@ class TcpExport:
     def __init__(self, cluster, name, size="4MiB"):
         cluster.create_volume(name, size)
         self.uri = cluster.attach_volume(name, "--tcp")
+        self.read_only_uri = cluster.attach_volume(name, "--tcp", "--read-only-uri")
         parts = urllib.parse.urlsplit(self.uri)
         self.identity, self.address = parts.username, (parts.hostname, parts.port)
         self.key_path = Path(urllib.parse.parse_qs(parts.query)["tls-psk-file"][0])
@@ -69,6 +70,34 @@ def test_libnbd_sees_the_same_data_as_the_unix_socket(shared_cluster):
     assert disk.read_range(0, 32 * MIB) == disk.expected_data[:32 * MIB]
     disk.connect(shared_cluster.attach_volume("both"))
     disk.verify_volume()
+
+
+@pytest.mark.parametrize("options", [[], ["--tcp"]], ids=["unix", "tcp"])
+def test_backup_on_the_read_only_uri_does_not_disconnect_the_writer(
+        shared_cluster, export, request, options, tmp_path):
+    uri = shared_cluster.attach_volume(request.node.name, "--read-only-uri", *options)
+    writer, reader = CheckedDisk(export.uri), CheckedDisk(uri)
+    assert reader.handle.is_read_only() and reader.handle.can_multi_conn()
+    reader.handle.set_strict_mode(0)
+    for _ in range(2):
+        writer.write_random_blocks(100)
+        run_command("nbdcopy", uri, tmp_path / "backup")
+        assert (tmp_path / "backup").read_bytes() == writer.expected_data
+        with pytest.raises(nbd.Error, match="EPERM"):
+            reader.handle.pwrite(b"x", 0)
+
+
+def test_read_only_key_cannot_write_and_ends_with_the_detach(
+        shared_cluster, export, request, tmp_path):
+    key_path = Path(export.read_only_uri.rpartition("=")[2])
+    identity, key = key_path.read_text().split(":")
+    assert export.connect_with_key(identity, key, tmp_path).is_read_only()
+    with pytest.raises(nbd.Error):
+        export.connect_with_key(export.identity, key, tmp_path)
+    shared_cluster.detach_volume(request.node.name, "--force")
+    shared_cluster.attach_volume(request.node.name, "--tcp")
+    with pytest.raises(nbd.Error):
+        export.connect_with_key(identity, key, tmp_path)
 
 
 def test_only_snapshots_offer_multi_conn(shared_cluster):

@@ -53,7 +53,7 @@ def test_connections_outlast_the_handshake_timeout(cluster):
     export, writer = start_stalled_writer(cluster)
     reads = []
     for _ in range(2):
-        reader = CheckedDisk(export.uri)
+        reader = CheckedDisk(export.read_only_uri)
         reads.append((reader, reader.handle.aio_pread(bytearray(BLOCK_BYTES), WRITE_COUNT * MIB)))
         send_requests(writer, 1)
     send_requests(writer, HANDSHAKE_TIMEOUT_SECONDS + 1)
@@ -68,7 +68,7 @@ def test_connections_outlast_the_handshake_timeout(cluster):
 def test_agent_does_not_read_ahead_for_a_new_connection(cluster):
     """The agent takes one request of 1 MiB. A read-ahead would be outside its memory limits."""
     export, writer = start_stalled_writer(cluster)
-    reader = CheckedDisk(export.uri)
+    reader = CheckedDisk(export.read_only_uri)
     reader.handle.aio_pread(bytearray(BLOCK_BYTES), WRITE_COUNT * MIB)
     send_requests(writer, 3)
     # A listing of /proc/net/tcp can miss a socket while others close.

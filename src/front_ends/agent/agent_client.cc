@@ -74,6 +74,7 @@ void to_json(nlohmann::json& json, const AttachmentInfo& info) {
   json = {{"volume_name", info.volume_name},
           {"tenant", info.tenant},
           {"uri", info.uri},
+          {"read_only_uri", info.read_only_uri},
           {"size_bytes", info.size_bytes},
           {"state", to_string(info.state)},
           {"core_index", info.core_index},
@@ -86,12 +87,13 @@ void from_json(const nlohmann::json& json, AttachmentInfo& info) {
   json.at("volume_name").get_to(info.volume_name);
   json.at("tenant").get_to(info.tenant);
   json.at("uri").get_to(info.uri);
+  json.at("read_only_uri").get_to(info.read_only_uri);
   json.at("size_bytes").get_to(info.size_bytes);
   info.state = parse_state(json.at("state").get<std::string>());
   json.at("core_index").get_to(info.core_index);
   json.at("connection_count").get_to(info.connection_count);
   json.at("failover_count").get_to(info.failover_count);
-  info.has_stale_memory = json.value("has_stale_memory", false);
+  info.has_stale_memory = json.at("has_stale_memory");
 }
 
 nlohmann::json AgentClient::make_selector(const std::string& volume_name) const {

@@ -29,6 +29,8 @@ struct AttachmentInfo {
   // "nbd+unix:///?socket=PATH", or the path of the vhost-user socket. It is the same for each
   // attach of the volume through this agent.
   std::string uri;
+  // The same for clients that cannot write, and never exclude a writer. Only NBD has one.
+  std::string read_only_uri;
   std::uint64_t size_bytes = 0;
   AttachmentState state = AttachmentState::kAttaching;
   std::uint32_t core_index = 0;
@@ -72,8 +74,8 @@ class AgentClient {
   AttachmentInfo attach_volume(const std::string& volume_name,
                                const AttachOptions& options = {}) const;
 
-  // Makes an attached volume reachable over TCP until its detach. The URI is "nbds://...", and
-  // names a file on this host with the pre-shared key.
+  // Makes an attached volume reachable over TCP until its detach. Each URI is "nbds://...", and
+  // names a file on this host with its pre-shared key.
   AttachmentInfo export_over_tcp(const std::string& volume_name) const;
 
   // Closes the volume's connections and releases its lease. Throws kNotFound if this agent has

@@ -49,12 +49,16 @@ void Attachment::save_record(const StateStore& state_store) {
   record_.size_bytes = std::max<std::uint64_t>(record_.size_bytes, status_.size_bytes);
   // Read before has_handed_over, which the core sets first.
   const bool is_handover_waiting = status_.is_handover_waiting.exchange(false);
-  // Also after a failure, or a full state directory would block all new connections and handovers.
+  // Also after a failure, or a full state directory would block all new connections.
   const absl::Cleanup release_handshakes = [&] {
+    const bool releases_handover =
+        is_handover_waiting && (!has_unsaved_record_ || !record_.has_handed_over ||
+                                state_store.has_handover_marker(record_.volume_id));
+    if (is_handover_waiting && !releases_handover) status_.is_handover_waiting = true;
     core_.run_function([&] {
       if (!volume_) return;
       volume_->set_recorded_size(record_.size_bytes);
-      if (is_handover_waiting) volume_->release_handover();
+      if (releases_handover) volume_->release_handover();
     });
   };
   recorded_size_bytes_ = record_.size_bytes;

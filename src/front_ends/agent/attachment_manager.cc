@@ -228,19 +228,25 @@ AttachmentInfo AttachmentManager::export_over_tcp(const VolumeName& volume_name)
   std::optional<AttachmentInfo> info = attachment ? attachment->get_info() : std::nullopt;
   if (!info) throw_not_attached(volume_name);
   check_protocol(*attachment, volume_name, Protocol::kNbd);
-  info->uri =
-      format_tcp_uri(*nbd_listen_, volume_id, state_store_.create_pre_shared_key(volume_id));
+  const auto create_uri = [&](const KeyIdentity& identity) {
+    return format_tcp_uri(*nbd_listen_, identity, state_store_.create_pre_shared_key(identity));
+  };
+  info->uri = create_uri({volume_id, /*is_read_only=*/false});
+  info->read_only_uri = create_uri({volume_id, /*is_read_only=*/true});
   return *info;
 }
 
 std::optional<tls::ExportAccess> AttachmentManager::find_export_access(
     const std::string& identity) const {
-  const std::optional<VolumeId> volume_id = parse_identity(identity);
-  const auto key = volume_id ? state_store_.find_pre_shared_key(*volume_id) : std::nullopt;
-  const std::shared_ptr<Attachment> attachment = key ? find_attachment(*volume_id) : nullptr;
+  const std::optional<KeyIdentity> parsed = parse_key_identity(identity);
+  const auto key = parsed ? state_store_.find_pre_shared_key(*parsed) : std::nullopt;
+  const std::shared_ptr<Attachment> attachment = key ? find_attachment(parsed->volume_id) : nullptr;
   if (attachment == nullptr) return std::nullopt;
-  return tls::ExportAccess{*key, get_socket_path(descriptor_store_.get_socket_directory(),
-                                                 attachment->get_lineage_id(), Protocol::kNbd)};
+  const std::filesystem::path& directory = descriptor_store_.get_socket_directory();
+  const VolumeId lineage_id = attachment->get_lineage_id();
+  return tls::ExportAccess{*key, parsed->is_read_only
+                                     ? get_read_only_socket_path(directory, lineage_id)
+                                     : get_socket_path(directory, lineage_id, Protocol::kNbd)};
 }
 
 void AttachmentManager::detach_volume(const VolumeName& volume_name, bool force) {
@@ -273,7 +279,14 @@ bool AttachmentManager::try_detach_volume(const VolumeName& volume_name, VolumeI
     return lease_client_.release_unused_lease(volume_name.tenant, volume_id);
   if (!force) check_no_connections(*attachment, volume_name);
   if (attachment->needs_lease()) resume_attachment(*attachment);
-  record_disconnected_clients(*attachment);
+  if (!record_disconnected_clients(*attachment)) {
+    throw Error(StatusCode::kUnavailable,
+                fmt::format("the agent cannot record the clients of volume {} in its "
+                            "state_directory or socket_directory, so they could reconnect to a "
+                            "later attachment; end them, or repair a directory",
+                            to_string(volume_name)));
+  }
+  connected_clients_.remove_awaited_clients(attachment->get_record());
   // The record goes first: if it outlived the lease, a restart would attach the volume again.
   state_store_.remove_record(volume_id);
   remove_attachment(*attachment);
@@ -409,7 +422,7 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
     // A fenced TCP client could reconnect with the key.
     if (!is_continued && !options.allows_reconnect &&
         !lease.stripes.front().capability.is_read_only)
-      state_store_.remove_pre_shared_key(lease.volume_id);
+      state_store_.remove_pre_shared_keys(lease.volume_id);
   } catch (const Error&) {
     lease_client_.release_unused_lease(lease.tenant, lease.volume_id);
     throw;
@@ -456,11 +469,13 @@ void AttachmentManager::check_former_clients(const VolumeName& volume_name, Volu
 // An idle NBD client reconnects only at its next request, which can follow this attachment's end.
 void AttachmentManager::admit_former_clients(const wire::Lease& lease, Protocol protocol) {
   const VolumeId lineage_id = lease.lineage_id.value_or(lease.volume_id);
+  bool is_saved = true;
   for (const ClientProcess& process : disconnected_clients_.list_clients(lineage_id, protocol)) {
     // The end of a process outside the PID namespace is invisible, so it would be awaited for ever.
-    if (process.process_id != 0) connected_clients_.add_awaited_client({lease.volume_id, process});
+    if (process.process_id != 0)
+      is_saved &= connected_clients_.add_awaited_client({lease.volume_id, process});
   }
-  disconnected_clients_.remove_clients(lineage_id, protocol);
+  if (is_saved) disconnected_clients_.remove_clients(lineage_id, protocol);
 }
 
 std::vector<ClientProcess> AttachmentManager::list_clients(const Attachment& attachment) const {
@@ -499,10 +514,9 @@ void AttachmentManager::save_connected_clients(bool is_final) {
   connected_clients_.update_clients(scan_clients, is_final);
 }
 
-void AttachmentManager::record_disconnected_clients(const Attachment& attachment) {
-  if (!attachment.get_record().is_read_only)
-    disconnected_clients_.add_clients(attachment.get_record(), list_clients(attachment));
-  connected_clients_.remove_awaited_clients(attachment.get_record());
+bool AttachmentManager::record_disconnected_clients(const Attachment& attachment) {
+  return attachment.get_record().is_read_only ||
+         disconnected_clients_.add_clients(attachment.get_record(), list_clients(attachment));
 }
 
 // A fenced export from before a rollback would have the same socket.
@@ -579,7 +593,9 @@ void AttachmentManager::remove_attachment(const Attachment& attachment) {
 void AttachmentManager::close_attachment(VolumeId volume_id) {
   const std::shared_ptr<Attachment> attachment = find_attachment(volume_id);
   if (attachment == nullptr) return;
+  // These clients belong to a deleted volume, or the attach admits them to its new export.
   record_disconnected_clients(*attachment);
+  connected_clients_.remove_awaited_clients(attachment->get_record());
   remove_attachment(*attachment);
   attachment->close();
 }

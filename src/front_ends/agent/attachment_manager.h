@@ -72,7 +72,8 @@ class AttachmentManager {
   std::vector<ClientProcess> list_clients(const Attachment& attachment) const;
   std::filesystem::path get_export_path(const Attachment& attachment) const;
   void save_connected_clients(bool is_final);
-  void record_disconnected_clients(const Attachment& attachment);
+  // Returns whether the next agent would know them.
+  bool record_disconnected_clients(const Attachment& attachment);
   void close_predecessors(const wire::Lease& lease);
   void allow_stale_memory(Attachment& attachment);
   bool has_current_lease(const Attachment& attachment) const;

@@ -44,17 +44,17 @@ ConnectedClients::ConnectedClients(const std::filesystem::path& state_directory,
   awaited_clients_ = saved_clients_;
 }
 
-void ConnectedClients::add_client(const ConnectedClient& client) {
+bool ConnectedClients::add_client(const ConnectedClient& client) {
   const std::lock_guard lock(mutex_);
   if (is_identifiable(client)) awaited_clients_.erase(client);
   recent_clients_.insert(client);
-  save_client(client);
+  return save_client(client);
 }
 
-void ConnectedClients::add_awaited_client(const ConnectedClient& client) {
+bool ConnectedClients::add_awaited_client(const ConnectedClient& client) {
   const std::lock_guard lock(mutex_);
   awaited_clients_.insert(client);
-  save_client(client);
+  return save_client(client);
 }
 
 void ConnectedClients::update_clients(absl::FunctionRef<std::optional<ClientSet>()> scan_clients,
@@ -114,15 +114,15 @@ void ConnectedClients::remove_awaited_clients(const AttachmentRecord& record) {
 }
 
 // Each scan repeats a creation that has failed.
-void ConnectedClients::save_client(const ConnectedClient& client) {
-  if (saved_clients_.contains(client) && !fallback_clients_.contains(client)) return;
+bool ConnectedClients::save_client(const ConnectedClient& client) {
+  if (saved_clients_.contains(client) && !fallback_clients_.contains(client)) return true;
   const std::filesystem::path path = directory_ / format_file_name(client);
   const std::filesystem::path fallback_path = fallback_directory_ / path.filename();
   if (try_create_empty_file(path)) {
     saved_clients_.insert(client);
     if (fallback_clients_.erase(client) > 0) unlink(fallback_path.c_str());
     has_failed_ = false;
-    return;
+    return true;
   }
   if (!std::exchange(has_failed_, true)) {
     const std::string error = std::generic_category().message(errno);
@@ -130,9 +130,10 @@ void ConnectedClients::save_client(const ConnectedClient& client) {
                          {{"path", path.native()}, {"error", error}});
   }
   mkdir(fallback_directory_.parent_path().c_str(), S_IRWXU);
-  if (!try_create_empty_file(fallback_path)) return;
+  if (!try_create_empty_file(fallback_path)) return fallback_clients_.contains(client);
   saved_clients_.insert(client);
   fallback_clients_.insert(client);
+  return true;
 }
 
 }  // namespace keel::agent

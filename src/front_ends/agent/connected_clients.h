@@ -28,20 +28,20 @@ class ConnectedClients {
   ConnectedClients(const std::filesystem::path& state_directory,
                    const std::filesystem::path& fallback_directory);
 
-  // Call it after the accept of the client's connection.
-  void add_client(const ConnectedClient& client);
+  // Call it after the accept of the client's connection. Returns whether it has its file.
+  bool add_client(const ConnectedClient& client);
   // `scan_clients` returns all that are connected, or nothing if it fails. After a call with
   // `is_final`, later ones do nothing.
   void update_clients(absl::FunctionRef<std::optional<ClientSet>()> scan_clients, bool is_final);
   std::vector<ClientProcess> list_saved_clients(VolumeId volume_id) const;
-  // For a client of an earlier attachment, which may reconnect to this one.
-  void add_awaited_client(const ConnectedClient& client);
+  // For a client of an earlier attachment, which may reconnect to this one. Returns likewise.
+  bool add_awaited_client(const ConnectedClient& client);
   // Returns the running clients of an earlier agent or attachment that have not reconnected.
   std::vector<ClientProcess> list_awaited_clients(const AttachmentRecord& record) const;
   void remove_awaited_clients(const AttachmentRecord& record);
 
  private:
-  void save_client(const ConnectedClient& client);
+  bool save_client(const ConnectedClient& client);
 
   const std::filesystem::path directory_;
   const std::filesystem::path fallback_directory_;

@@ -65,9 +65,18 @@ ExportDescriptors DescriptorStore::open_export(VolumeId volume_id, Protocol prot
   const std::filesystem::path path = get_socket_path(socket_directory_, volume_id, protocol);
   reactor::FileDescriptor inherited;
   if (auto entry = inherited_descriptors_.extract(name)) inherited = std::move(entry.mapped());
-  if (is_listening_on(inherited, path)) return {path, std::move(inherited)};
+  ExportDescriptors descriptors{path};
+  if (protocol == Protocol::kNbd) {
+    descriptors.read_only_socket_path = get_read_only_socket_path(socket_directory_, volume_id);
+    descriptors.read_only_listener = reactor::open_unix_listener(descriptors.read_only_socket_path);
+    refuse_descriptors(descriptors.read_only_listener);
+  }
+  if (is_listening_on(inherited, path)) {
+    descriptors.listener = std::move(inherited);
+    return descriptors;
+  }
 
-  ExportDescriptors descriptors{path, reactor::open_unix_listener(path)};
+  descriptors.listener = reactor::open_unix_listener(path);
   if (protocol == Protocol::kNbd) {
     refuse_descriptors(descriptors.listener);
     replace_descriptor(name, descriptors.listener);
@@ -81,6 +90,7 @@ ExportDescriptors DescriptorStore::open_export(VolumeId volume_id, Protocol prot
 
 void DescriptorStore::remove_export(VolumeId volume_id, Protocol protocol) const {
   unlink(get_socket_path(socket_directory_, volume_id, protocol).c_str());
+  unlink(get_read_only_socket_path(socket_directory_, volume_id).c_str());
   remove_descriptor(format_identity(volume_id));
 }
 

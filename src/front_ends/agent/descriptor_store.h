@@ -14,6 +14,9 @@ namespace keel::agent {
 struct ExportDescriptors {
   std::filesystem::path socket_path;
   reactor::FileDescriptor listener;
+  // Only for NBD. The service manager does not keep it.
+  std::filesystem::path read_only_socket_path{};
+  reactor::FileDescriptor read_only_listener{};
   // Only for vhost-user.
   std::optional<vhost::SessionStore> session_store{};
   std::optional<vhost::SavedSession> saved_session{};

@@ -16,7 +16,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DisconnectedClient, volume_id, lineage_id, pr
 
 namespace {
 
-// These two log the errors of the file, because a full state directory must not prevent a detach.
 std::vector<DisconnectedClient> load_client_list(const std::filesystem::path& path) try {
   if (!exists(path)) return {};
   return nlohmann::json::parse(config::read_text_file(path)).get<std::vector<DisconnectedClient>>();
@@ -48,13 +47,13 @@ DisconnectedClients::DisconnectedClients(const std::filesystem::path& state_dire
   has_failed_ = !fallback_clients.empty();
 }
 
-void DisconnectedClients::add_clients(const AttachmentRecord& record,
+bool DisconnectedClients::add_clients(const AttachmentRecord& record,
                                       const std::vector<ClientProcess>& processes) {
-  if (processes.empty()) return;
+  if (processes.empty()) return true;
   const std::lock_guard lock(mutex_);
   for (const ClientProcess& process : processes)
     clients_.push_back({record.volume_id, record.lineage_id, record.protocol, process});
-  save_clients();
+  return save_clients();
 }
 
 std::vector<ClientProcess> DisconnectedClients::list_clients(VolumeId volume_id,
@@ -83,15 +82,15 @@ void DisconnectedClients::repeat_failed_save() {
   if (has_failed_) save_clients();
 }
 
-void DisconnectedClients::save_clients() {
+bool DisconnectedClients::save_clients() {
   std::erase_if(clients_, [](const auto& client) { return !client.process.is_running(); });
   has_failed_ = !try_save_client_list(path_, clients_);
   if (has_failed_) {
     mkdir(fallback_path_.parent_path().c_str(), S_IRWXU);
-    try_save_client_list(fallback_path_, clients_);
-  } else {
-    unlink(fallback_path_.c_str());
+    return try_save_client_list(fallback_path_, clients_);
   }
+  unlink(fallback_path_.c_str());
+  return true;
 }
 
 }  // namespace keel::agent

@@ -22,7 +22,8 @@ class DisconnectedClients {
   DisconnectedClients(const std::filesystem::path& state_directory,
                       const std::filesystem::path& fallback_directory);
 
-  void add_clients(const AttachmentRecord& record, const std::vector<ClientProcess>& processes);
+  // Returns whether either directory has them.
+  bool add_clients(const AttachmentRecord& record, const std::vector<ClientProcess>& processes);
   // `volume_id` may also be the lineage's.
   std::vector<ClientProcess> list_clients(VolumeId volume_id, Protocol protocol) const;
   void remove_clients(VolumeId lineage_id, Protocol protocol);
@@ -30,7 +31,7 @@ class DisconnectedClients {
   void repeat_failed_save();
 
  private:
-  void save_clients();
+  bool save_clients();
 
   const std::filesystem::path path_;
   const std::filesystem::path fallback_path_;

@@ -10,6 +10,8 @@
 namespace keel::agent {
 namespace {
 
+constexpr std::string_view kReadOnlySuffix = "-read";
+
 std::string escape_path(const std::filesystem::path& path) {
   constexpr std::string_view kUnescapedPunctuation = "/-._~";
   std::string text;
@@ -42,19 +44,36 @@ std::optional<VolumeId> parse_identity(const std::string& identity) {
   return absl::SimpleHexAtoi(identity, &number) ? std::optional{VolumeId{number}} : std::nullopt;
 }
 
+std::string format_key_identity(const KeyIdentity& identity) {
+  return format_identity(identity.volume_id).append(identity.is_read_only ? kReadOnlySuffix : "");
+}
+
+// Each key has one spelling, because the gateway limits the connections of each.
+std::optional<KeyIdentity> parse_key_identity(std::string_view text) {
+  const bool is_read_only = text.ends_with(kReadOnlySuffix);
+  const auto volume_id = parse_identity(std::string{text.substr(0, text.find('-'))});
+  if (!volume_id || format_key_identity({*volume_id, is_read_only}) != text) return std::nullopt;
+  return KeyIdentity{*volume_id, is_read_only};
+}
+
 std::filesystem::path get_socket_path(const std::filesystem::path& socket_directory,
                                       VolumeId volume_id, Protocol protocol) {
   return socket_directory /
          (format_identity(volume_id) + (protocol == Protocol::kNbd ? ".sock" : ".vblk"));
 }
 
+std::filesystem::path get_read_only_socket_path(const std::filesystem::path& socket_directory,
+                                                VolumeId volume_id) {
+  return socket_directory / (format_identity(volume_id) + ".read");
+}
+
 std::string format_uri(const std::filesystem::path& socket_path) {
   return "nbd+unix:///?socket=" + escape_path(socket_path);
 }
 
-std::string format_tcp_uri(const Endpoint& endpoint, VolumeId volume_id,
+std::string format_tcp_uri(const Endpoint& endpoint, const KeyIdentity& identity,
                            const std::filesystem::path& key_path) {
-  return fmt::format("nbds://{}@{}/?tls-psk-file={}", format_identity(volume_id),
+  return fmt::format("nbds://{}@{}/?tls-psk-file={}", format_key_identity(identity),
                      format_authority(endpoint), escape_path(key_path));
 }
 

@@ -14,9 +14,6 @@ namespace {
 constexpr auto kLeaseRetryDelay = 10ms;
 // How long a detach waits for requests in flight. They get no reply.
 constexpr Duration kDetachTimeout = 5s;
-// After this time a handover proceeds without its record, so that a hung file system blocks no
-// guest.
-constexpr Duration kHandoverSaveTimeout = 2s;
 constexpr Duration kBookingRetryInterval = 1s;
 constexpr Duration kFailoverLogInterval = 10s;
 
@@ -50,8 +47,12 @@ ExportedVolume::ExportedVolume(Core& core, CoreBooking booking, const Attachment
   exports::Volume& volume = *this;
   if (record.protocol == Protocol::kNbd) {
     info_.uri = format_uri(descriptors.socket_path);
-    export_ = std::make_unique<nbd::Export>(core.get_server(), record.volume_name, volume,
-                                            std::move(listener));
+    info_.read_only_uri = format_uri(descriptors.read_only_socket_path);
+    auto nbd_export = std::make_unique<nbd::Export>(core.get_server(), record.volume_name, volume,
+                                                    std::move(listener));
+    nbd_export->add_read_only_listener(
+        core.get_reactor().adopt_listener(std::move(descriptors.read_only_listener)));
+    export_ = std::move(nbd_export);
   } else {
     info_.uri = descriptors.socket_path;
     export_ = std::make_unique<vhost::Export>(
@@ -98,7 +99,7 @@ void ExportedVolume::set_recorded_size(std::uint64_t size_bytes) {
 }
 
 void ExportedVolume::release_handover() {
-  handover_timer_.cancel();
+  is_handover_withheld_ = false;
   held_volume_->refresh_report();
 }
 
@@ -150,12 +151,11 @@ bool ExportedVolume::detect_handover() {
 // The report gives the lease to the destination, so the record must have has_handed_over first.
 bool ExportedVolume::may_report() {
   if (detect_handover()) {
-    TimerQueue& timers = core_.get_engine().get_core_scheduler().get_timers();
-    timers.schedule(handover_timer_, timers.get_time() + kHandoverSaveTimeout);
+    is_handover_withheld_ = true;
     status_.is_handover_waiting = true;
     save_signal_.notify();
   }
-  return !handover_timer_.is_linked();
+  return !is_handover_withheld_;
 }
 
 void ExportedVolume::handle_lease_change() {

@@ -99,6 +99,7 @@ class ExportedVolume final : private exports::Volume {
   std::uint64_t recorded_size_bytes_;
   bool is_size_current_ = false;
   bool is_standby_source_ = false;  // At the last change of the lease.
+  bool is_handover_withheld_ = false;
   bool allows_stale_memory_;
   std::set<std::string> former_names_;
   const bool is_read_only_;
@@ -108,7 +109,6 @@ class ExportedVolume final : private exports::Volume {
   TimePoint next_failover_log_time_;
   std::uint64_t unbooked_iops_ = 0;  // The part of the reservation for which the core has no room.
   Timer booking_timer_{[this] { book_reservation(); }};
-  Timer handover_timer_{[this] { release_handover(); }};  // Scheduled while a handover waits.
   std::promise<void> attach_promise_;
   std::shared_future<void> attach_completion_{attach_promise_.get_future()};
   std::unique_ptr<exports::VolumeExport> export_;

@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
+
 #include "common/logging/log.h"
 #include "common/reactor/thread.h"
 #include "keel/status.h"
@@ -14,15 +16,16 @@ ClientRecorder::ClientRecorder(ConnectedClients& clients)
       })) {}
 
 void ClientRecorder::start_recording(VolumeId volume_id, pid_t process_id,
-                                     reactor::Reactor::Task on_finished) {
+                                     absl::AnyInvocable<void(bool is_recorded)> on_finished) {
   reactor_.post([this, volume_id, process_id, on_finished = std::move(on_finished)]() mutable {
+    bool is_recorded = false;
     try {
-      if (const std::optional<ClientProcess> process = find_client_process(process_id))
-        clients_.add_client({volume_id, *process});
+      const std::optional<ClientProcess> process = find_client_process(process_id);
+      is_recorded = !process || clients_.add_client({volume_id, *process});
     } catch (const Error& error) {
       logging::log_warning("cannot record a connected client yet", {{"error", error.what()}});
     }
-    on_finished();
+    on_finished(is_recorded);
   });
 }
 
@@ -41,39 +44,55 @@ void RecordingListener::set_observer(io::SocketObserver& observer) {
 }
 
 std::unique_ptr<io::Socket> RecordingListener::accept() {
-  if (!has_released_connection()) {
+  const auto connection = find_recorded_connection();
+  if (connection == connections_.end()) {
     if (connections_.size() == kPendingCountMax) return nullptr;
     if (std::unique_ptr<io::Socket> socket = listener_->accept())
       add_connection(reactor::Reactor::release_socket(std::move(socket)));
     return nullptr;
   }
-  std::unique_ptr<io::Socket> socket = reactor_.adopt_socket(std::move(connections_.front()));
-  connections_.pop_front();
-  ++returned_count_;
-  if (has_released_connection()) observer_->on_readable();
+  std::unique_ptr<io::Socket> socket = reactor_.adopt_socket(std::move(connection->descriptor));
+  connections_.erase(connection);
+  if (find_recorded_connection() != connections_.end()) observer_->on_readable();
   return socket;
 }
 
-void RecordingListener::add_connection(reactor::FileDescriptor connection) {
+void RecordingListener::add_connection(reactor::FileDescriptor descriptor) {
   ucred peer{};
   socklen_t peer_bytes = sizeof(peer);
-  if (getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &peer, &peer_bytes) != 0) return;
-  connections_.push_back(std::move(connection));
-  timers_.schedule(timeout_timer_, timers_.get_time() + kRecordTimeout);
-  auto release = [weak_self = std::weak_ptr{self_}, connection_count = get_accepted_count()] {
-    if (const auto self = weak_self.lock()) (*self)->release_connections(connection_count);
-  };
-  recorder_.start_recording(volume_id_, peer.pid,
-                            [&reactor = reactor_, release] { reactor.post(release); });
+  if (getsockopt(descriptor.get(), SOL_SOCKET, SO_PEERCRED, &peer, &peer_bytes) != 0) return;
+  connections_.push_back({std::move(descriptor), peer.pid});
+  start_recording(connections_.back());
 }
 
-void RecordingListener::release_connections(std::uint64_t connection_count) {
-  if (connection_count <= released_count_) return;
-  released_count_ = connection_count;
-  timeout_timer_.cancel();
-  if (released_count_ < get_accepted_count())
-    timers_.schedule(timeout_timer_, timers_.get_time() + kRecordTimeout);
-  observer_->on_readable();
+void RecordingListener::start_recording(PendingConnection& connection) {
+  connection.state = PendingConnection::State::kRecording;
+  recorder_.start_recording(
+      volume_id_, connection.process_id,
+      [&reactor = reactor_, weak_self = std::weak_ptr{self_}, &connection](bool is_recorded) {
+        reactor.post([weak_self, &connection, is_recorded] {
+          if (const auto self = weak_self.lock())
+            (*self)->finish_recording(connection, is_recorded);
+        });
+      });
+}
+
+void RecordingListener::finish_recording(PendingConnection& connection, bool is_recorded) {
+  using enum PendingConnection::State;
+  connection.state = is_recorded ? kRecorded : kFailed;
+  if (is_recorded) return observer_->on_readable();
+  if (!retry_timer_.is_linked()) timers_.schedule(retry_timer_, timers_.get_time() + kRetryDelay);
+}
+
+void RecordingListener::repeat_failed_recordings() {
+  for (PendingConnection& connection : connections_)
+    if (connection.state == PendingConnection::State::kFailed) start_recording(connection);
+}
+
+std::list<RecordingListener::PendingConnection>::iterator
+RecordingListener::find_recorded_connection() {
+  return std::ranges::find(connections_, PendingConnection::State::kRecorded,
+                           &PendingConnection::state);
 }
 
 }  // namespace keel::agent

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <list>
 #include <memory>
 #include <thread>
 
@@ -17,8 +17,10 @@ class ClientRecorder {
   explicit ClientRecorder(ConnectedClients& clients);
   ~ClientRecorder() { reactor_.stop(); }
 
-  // Thread-safe. The recorder's thread runs `on_finished`, in the order of the calls.
-  void start_recording(VolumeId volume_id, pid_t process_id, reactor::Reactor::Task on_finished);
+  // Thread-safe. The recorder's thread runs `on_finished`, in the order of the calls. A process
+  // that has ended counts as recorded.
+  void start_recording(VolumeId volume_id, pid_t process_id,
+                       absl::AnyInvocable<void(bool is_recorded)> on_finished);
 
  private:
   ConnectedClients& clients_;
@@ -30,8 +32,7 @@ class ClientRecorder {
 // recorded its process, so the next agent knows every client that this one has answered.
 class RecordingListener final : public io::Listener {
  public:
-  // After this time a connection is returned anyway, so that a hung file system blocks no client.
-  static constexpr Duration kRecordTimeout = 2s;
+  static constexpr Duration kRetryDelay = 1s;  // After the record has failed.
   // Further connections wait in the socket's backlog.
   static constexpr std::size_t kPendingCountMax = 128;
 
@@ -43,11 +44,19 @@ class RecordingListener final : public io::Listener {
   std::unique_ptr<io::Socket> accept() override;
 
  private:
-  void add_connection(reactor::FileDescriptor connection);
-  // Lets accept() return the first `connection_count` connections of this listener.
-  void release_connections(std::uint64_t connection_count);
-  bool has_released_connection() const { return returned_count_ < released_count_; }
-  std::uint64_t get_accepted_count() const { return returned_count_ + connections_.size(); }
+  struct PendingConnection {
+    enum class State : std::uint8_t { kRecording, kFailed, kRecorded };
+
+    reactor::FileDescriptor descriptor;
+    pid_t process_id = 0;
+    State state = State::kRecording;
+  };
+
+  void add_connection(reactor::FileDescriptor descriptor);
+  void start_recording(PendingConnection& connection);
+  void finish_recording(PendingConnection& connection, bool is_recorded);
+  void repeat_failed_recordings();
+  std::list<PendingConnection>::iterator find_recorded_connection();
 
   reactor::Reactor& reactor_;
   TimerQueue& timers_;
@@ -55,10 +64,9 @@ class RecordingListener final : public io::Listener {
   const VolumeId volume_id_;
   std::unique_ptr<io::Listener> listener_;
   io::SocketObserver* observer_ = nullptr;
-  std::deque<reactor::FileDescriptor> connections_;  // Accepted and not yet returned.
-  std::uint64_t returned_count_ = 0;
-  std::uint64_t released_count_ = 0;
-  Timer timeout_timer_{[this] { release_connections(get_accepted_count()); }};
+  // A client that is recorded already overtakes one whose record fails.
+  std::list<PendingConnection> connections_;
+  Timer retry_timer_{[this] { repeat_failed_recordings(); }};
   // The recorder's callbacks have weak references to it.
   const std::shared_ptr<RecordingListener*> self_ = std::make_shared<RecordingListener*>(this);
 };

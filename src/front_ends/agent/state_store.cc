@@ -13,7 +13,6 @@
 #include "common/logging/log.h"
 #include "control_plane/api/snapshot.h"
 #include "control_plane/security/secrets.h"
-#include "front_ends/agent/export_address.h"
 #include "keel/status.h"
 
 namespace keel::agent {
@@ -97,8 +96,7 @@ std::vector<AttachmentRecord> StateStore::load_records() const {
       json.emplace("allows_stale_memory", false);
       AttachmentRecord record = json;
       api::validate_attachment_name(record.volume_name);
-      std::error_code ignored;
-      record.has_handed_over |= exists(get_handover_marker_path(record.volume_id), ignored);
+      record.has_handed_over |= has_handover_marker(record.volume_id);
       records.push_back(std::move(record));
     } catch (const std::exception& error) {
       logging::log_error("the record is damaged; attach its volume again",
@@ -117,6 +115,11 @@ void StateStore::save_record(const AttachmentRecord& record) const try {
   throw;
 }
 
+bool StateStore::has_handover_marker(VolumeId volume_id) const {
+  std::error_code ignored;
+  return exists(get_handover_marker_path(volume_id), ignored);
+}
+
 void StateStore::set_handover_marker(VolumeId volume_id, bool is_present) const {
   const std::filesystem::path path = get_handover_marker_path(volume_id);
   if (is_present) {
@@ -131,14 +134,15 @@ std::filesystem::path StateStore::get_handover_marker_path(VolumeId volume_id) c
 }
 
 void StateStore::remove_record(VolumeId volume_id) const {
-  // The key goes first, so that a crash cannot leave it to the next attachment.
-  remove_pre_shared_key(volume_id);
+  // The keys go first, so that a crash cannot leave them to the next attachment.
+  remove_pre_shared_keys(volume_id);
   remove_file(get_path(volume_id, kRecordExtension));
   set_handover_marker(volume_id, false);
 }
 
-void StateStore::remove_pre_shared_key(VolumeId volume_id) const {
-  remove_file(get_path(volume_id, kKeyExtension));
+void StateStore::remove_pre_shared_keys(VolumeId volume_id) const {
+  for (const bool is_read_only : {false, true})
+    remove_file(get_key_path({volume_id, is_read_only}));
 }
 
 void StateStore::remove_file(const std::filesystem::path& path) const {
@@ -146,17 +150,17 @@ void StateStore::remove_file(const std::filesystem::path& path) const {
     reactor::throw_system_error("remove", path.native());
 }
 
-std::filesystem::path StateStore::create_pre_shared_key(VolumeId volume_id) const {
-  std::filesystem::path path = get_path(volume_id, kKeyExtension);
-  if (!find_pre_shared_key(volume_id)) {
-    config::write_private_file(
-        path, fmt::format("{}:{}\n", format_identity(volume_id), security::generate_random_hex()));
+std::filesystem::path StateStore::create_pre_shared_key(const KeyIdentity& identity) const {
+  std::filesystem::path path = get_key_path(identity);
+  if (!find_pre_shared_key(identity)) {
+    config::write_private_file(path, fmt::format("{}:{}\n", format_key_identity(identity),
+                                                 security::generate_random_hex()));
   }
   return path;
 }
 
-std::optional<std::string> StateStore::find_pre_shared_key(VolumeId volume_id) const try {
-  const std::string line = config::read_secret_file(get_path(volume_id, kKeyExtension));
+std::optional<std::string> StateStore::find_pre_shared_key(const KeyIdentity& identity) const try {
+  const std::string line = config::read_secret_file(get_key_path(identity));
   const std::string key = absl::HexStringToBytes(line.substr(line.find(':') + 1));
   return key.size() == security::kSecretBytes ? std::optional{key} : std::nullopt;
 } catch (const Error&) {
@@ -165,6 +169,10 @@ std::optional<std::string> StateStore::find_pre_shared_key(VolumeId volume_id) c
 
 std::filesystem::path StateStore::get_path(VolumeId volume_id, std::string_view extension) const {
   return directory_ / format_identity(volume_id).append(extension);
+}
+
+std::filesystem::path StateStore::get_key_path(const KeyIdentity& identity) const {
+  return directory_ / format_key_identity(identity).append(kKeyExtension);
 }
 
 }  // namespace keel::agent

@@ -10,6 +10,7 @@
 
 #include "common/base/ids.h"
 #include "common/reactor/file_descriptor.h"
+#include "front_ends/agent/export_address.h"
 #include "front_ends/agent/protocol.h"
 #include "front_ends/agent/volume_name.h"
 
@@ -64,23 +65,25 @@ class StateStore {
   // Logs and skips a damaged file, so that it affects no other volume.
   std::vector<AttachmentRecord> load_records() const;
 
-  // Both are durable when they return. After a failed save, load_records still has its
-  // has_handed_over, unless the fallback directory has failed too or the host has rebooted.
+  // Both are durable when they return.
   void save_record(const AttachmentRecord& record) const;
-  void remove_record(VolumeId volume_id) const;  // Also removes the pre-shared key.
+  void remove_record(VolumeId volume_id) const;  // Also removes the pre-shared keys.
+  // Whether load_records has has_handed_over until the host reboots, although a save has failed.
+  bool has_handover_marker(VolumeId volume_id) const;
 
   // Generates an attachment's key for TLS unless it has one. Returns its file, in the format
   // "IDENTITY:HEXADECIMAL_KEY" that NBD clients read.
-  std::filesystem::path create_pre_shared_key(VolumeId volume_id) const;
+  std::filesystem::path create_pre_shared_key(const KeyIdentity& identity) const;
   // Returns the key's bytes. It does not throw.
-  std::optional<std::string> find_pre_shared_key(VolumeId volume_id) const;
-  void remove_pre_shared_key(VolumeId volume_id) const;
+  std::optional<std::string> find_pre_shared_key(const KeyIdentity& identity) const;
+  void remove_pre_shared_keys(VolumeId volume_id) const;
 
  private:
   void set_handover_marker(VolumeId volume_id, bool is_present) const;
   std::filesystem::path get_handover_marker_path(VolumeId volume_id) const;
   void remove_file(const std::filesystem::path& path) const;
   std::filesystem::path get_path(VolumeId volume_id, std::string_view extension) const;
+  std::filesystem::path get_key_path(const KeyIdentity& identity) const;
 
   std::filesystem::path directory_;
   std::filesystem::path fallback_directory_;

@@ -100,7 +100,7 @@ void FlowControl::retry_deferred_commands() {
 // Returns false if the volume is busy. Any other refusal completes the command.
 bool FlowControl::try_submit(Account& account, Command& command) {
   const Status status =
-      account.may_submit() ? volume_.submit(command) : Status{StatusCode::kDetached};
+      account.may_submit(command) ? volume_.submit(command) : Status{StatusCode::kDetached};
   if (status.code == StatusCode::kBusy) {
     account.reset_verification();
     schedule_retry(server_.get_timers(), retry_timer_, status);

@@ -32,8 +32,8 @@ class FlowControl {
 
     // The reason why the connection had to stop may be gone.
     virtual void wake() = 0;
-    // Returns false if the connection has ended, so that a command could overwrite a later one's.
-    virtual bool may_submit() = 0;
+    // Returns false if the connection has ended, so that `command` could follow a later one's.
+    virtual bool may_submit(const Command& command) = 0;
     // A command must wait, so the next may_submit() cannot rely on an earlier result.
     virtual void reset_verification() = 0;
     // The volume has accepted `command`.

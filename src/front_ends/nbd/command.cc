@@ -106,8 +106,10 @@ std::optional<CommandError> validate_request(const RequestHeader& header,
   if (header.get_type() == CommandType::kBlockStatus && extensions.context_ids.empty()) {
     return CommandError{ErrorValue::kInvalid, "no metadata context was selected"};
   }
-  if (changes_data(header) && volume.is_read_only()) {
-    return CommandError{ErrorValue::kPermission, "a snapshot is read-only; clone it to write"};
+  if (changes_data(header) && extensions.is_read_only) {
+    return CommandError{ErrorValue::kPermission,
+                        volume.is_read_only() ? "a snapshot is read-only; clone it to write"
+                                              : "this connection uses the volume's read-only URI"};
   }
   const std::uint64_t size_bytes = volume.is_size_current() ? volume.get_size_bytes() : UINT64_MAX;
   if (auto error = validate_range(header, size_bytes)) return error;

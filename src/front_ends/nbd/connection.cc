@@ -16,12 +16,15 @@ constexpr std::size_t kSystemCallCostBytes = 4 << 10;
 // From this size, a system call of its own is cheaper than a copy through the buffers.
 constexpr std::size_t kDirectTransferBytesMin = 32 << 10;
 
+constexpr Duration kAdmissionRetryDelay = 2ms;
+
 }  // namespace
 
-Connection::Connection(ExportContext& context, std::unique_ptr<io::Socket> socket)
+Connection::Connection(ExportContext& context, std::unique_ptr<io::Socket> socket,
+                       bool is_read_only)
     : context_(context),
       socket_(std::move(socket)),
-      negotiation_(context.name, context.volume),
+      negotiation_(context.name, context.volume, is_read_only),
       negotiation_timer_([this] { close(); }) {
   socket_->set_observer(*this);
   TimerQueue& timers = context.server.get_timers();
@@ -71,15 +74,20 @@ void Connection::wake() {
 
 // The volume applies overlapping requests in the order of submission. So it is enough that the
 // client was alive after the last request of another connection arrived.
-bool Connection::may_submit() {
+bool Connection::may_submit(const exports::Command& command) {
   if (socket_ == nullptr) return false;
+  if (WriterExclusion::changes_foreign_read(*this, command)) {
+    log_exclusion("another connection has read the range of its write");
+    close();
+    return false;
+  }
   if (context_.verified_connection != this && socket_->has_hung_up()) return false;
   context_.verified_connection = this;
   return true;
 }
 
 void Connection::on_submission(const exports::Command& command) {
-  context_.writer_exclusion.record_submission(*this, command);
+  if (!is_read_only()) context_.writer_exclusion.record_submission(*this, command);
 }
 
 bool Connection::is_negotiated() const {
@@ -87,18 +95,14 @@ bool Connection::is_negotiated() const {
 }
 
 void Connection::on_replacement() {
-  log_exclusion(WriterExclusion::Admission::kExcluded);
+  log_exclusion("another connection has written");
   close();
 }
 
-void Connection::log_exclusion(WriterExclusion::Admission admission) const {
+void Connection::log_exclusion(const char* reason) const {
   if (has_hung_up()) return;
-  logging::log_warning(
-      admission == WriterExclusion::Admission::kStaleRead
-          ? "closed an NBD connection at its first write, because a TCP client has changed data "
-            "that it had read"
-          : "closed an NBD connection over TCP, because another connection has written",
-      {{"volume", context_.name}});
+  logging::log_warning("closed an NBD connection over TCP, whose client may be dead",
+                       {{"volume", context_.name}, {"reason", reason}});
 }
 
 void Connection::on_readable() {
@@ -169,6 +173,7 @@ std::size_t Connection::parse_input(std::size_t slice_bytes) {
     } else {
       input_state_ = parse_handshake();
     }
+    if (socket_ == nullptr) input_state_ = InputState::kEnded;  // may_submit has closed it.
     if (input_state_ != InputState::kRunnable) break;
   }
   return cost;
@@ -178,7 +183,7 @@ Connection::InputState Connection::parse_handshake() {
   if (has_output() || !context_.volume.is_size_recorded()) return InputState::kBlocked;
   if (!negotiation_.consume_message(input_)) return InputState::kIncomplete;
   copy_handshake_output();
-  if (negotiation_.is_relayed() && !context_.volume.is_read_only())
+  if (negotiation_.is_relayed() && !is_read_only())
     context_.writer_exclusion.add_relayed_member(*this);
   if (is_negotiated()) negotiation_timer_.cancel();
   return negotiation_.get_state() == Negotiation::State::kEnded ? InputState::kEnded
@@ -197,9 +202,14 @@ Connection::InputState Connection::parse_request() {
   const Extensions& extensions = negotiation_.get_extensions();
   const auto error = validate_request(*header, extensions, context_.volume);
   if (!error && changes_data(*header)) {
-    const auto admission = context_.writer_exclusion.admit_write(*this);
-    if (admission != WriterExclusion::Admission::kAdmitted) {
-      log_exclusion(admission);
+    TimerQueue& timers = context_.server.get_timers();
+    const auto admission = context_.writer_exclusion.admit_write(*this, timers.get_time());
+    if (admission == WriterExclusion::Admission::kWaiting) {
+      timers.schedule(admission_timer_, timers.get_time() + kAdmissionRetryDelay);
+      return InputState::kBlocked;
+    }
+    if (admission == WriterExclusion::Admission::kExcluded) {
+      log_exclusion("another connection has written, or a later one is open");
       end_input();
       return InputState::kEnded;
     }

@@ -45,7 +45,7 @@ class Connection : public ListNode<Connection>,
                    private io::SocketObserver,
                    private CommandObserver {
  public:
-  Connection(ExportContext& context, std::unique_ptr<io::Socket> socket);
+  Connection(ExportContext& context, std::unique_ptr<io::Socket> socket, bool is_read_only);
 
   // Sends and receives at most one slice each. Returns the cost of the work, in bytes.
   std::size_t serve(std::size_t slice_bytes);
@@ -57,6 +57,8 @@ class Connection : public ListNode<Connection>,
   // Continues a handshake that waits for Volume::is_size_recorded.
   void resume_handshake();
 
+  bool is_read_only() const { return negotiation_.get_extensions().is_read_only; }
+
   // Whether the connection has ended and no command refers to it, so that it can be destroyed.
   bool is_finished() const;
 
@@ -67,7 +69,7 @@ class Connection : public ListNode<Connection>,
   enum class InputState : std::uint8_t {
     kRunnable,    // The buffered input may allow progress.
     kIncomplete,  // Needs bytes from the socket.
-    kBlocked,  // Needs the output to drain, FlowControl's permission, or the end of split_command_.
+    kBlocked,     // Needs the output to drain, a permission, or the end of split_command_.
     kEnded,
   };
 
@@ -79,7 +81,7 @@ class Connection : public ListNode<Connection>,
   };
 
   void wake() override;
-  bool may_submit() override;
+  bool may_submit(const exports::Command& command) override;
   void reset_verification() override { context_.verified_connection = nullptr; }
   void on_submission(const exports::Command& command) override;
   bool is_negotiated() const override;
@@ -108,7 +110,7 @@ class Connection : public ListNode<Connection>,
   bool has_output() const { return !output_.empty() || !replies_.empty(); }
   bool can_send();
 
-  void log_exclusion(WriterExclusion::Admission admission) const;
+  void log_exclusion(const char* reason) const;
   void destroy_command(Command& command);
 
   ExportContext& context_;
@@ -116,6 +118,7 @@ class Connection : public ListNode<Connection>,
   std::unique_ptr<io::Socket> retired_socket_;  // Takes socket_ at close().
   Negotiation negotiation_;
   Timer negotiation_timer_;
+  Timer admission_timer_{[this] { wake(); }};  // Repeats WriterExclusion::admit_write.
 
   InputState input_state_ = InputState::kIncomplete;
   bool is_readable_ = false;

@@ -15,10 +15,13 @@ constexpr std::size_t kAcceptCostBytes = 32 << 10;
 
 Export::Export(exports::Server& server, std::string name, exports::Volume& volume,
                std::unique_ptr<io::Listener> listener)
-    : context_{.server = server, .task = *this, .name = std::move(name), .volume = volume},
-      listener_(std::move(listener)) {
+    : context_{.server = server, .task = *this, .name = std::move(name), .volume = volume} {
   KEEL_ASSERT(context_.name.size() <= kStringBytesMax);
-  listener_->set_observer(*this);
+  acceptors_.emplace_back(context_, std::move(listener), volume.is_read_only());
+}
+
+void Export::add_read_only_listener(std::unique_ptr<io::Listener> listener) {
+  acceptors_.emplace_back(context_, std::move(listener), /*is_read_only=*/true);
 }
 
 void Export::set_qos(const qos::Settings& settings, Duration p99_budget) {
@@ -28,8 +31,7 @@ void Export::set_qos(const qos::Settings& settings, Duration p99_budget) {
 }
 
 void Export::close() {
-  listener_.reset();
-  is_listener_ready_ = false;
+  acceptors_.clear();
   for (Connection& connection : connections_) connection.close();
 }
 
@@ -38,8 +40,12 @@ void Export::on_volume_change() {
 }
 
 std::size_t Export::run_slice(std::size_t slice_bytes) {
-  const std::size_t accept_cost = is_listener_ready_ ? kAcceptCostBytes : 0;
-  if (is_listener_ready_) accept_connection();
+  std::size_t accept_cost = 0;
+  for (Acceptor& acceptor : acceptors_) {
+    if (!std::exchange(acceptor.is_ready, false)) continue;
+    accept_connection(acceptor);
+    accept_cost += kAcceptCostBytes;
+  }
   // A completion wakes its connection and so schedules this task, and may have ended a busy period.
   context_.flow_control.retry_deferred_commands();
 
@@ -56,25 +62,33 @@ std::size_t Export::run_slice(std::size_t slice_bytes) {
 // After close(), no client may see the end of a connection while a write of another can take
 // effect.
 void Export::remove_connection(const Connection& connection) {
-  if (listener_ != nullptr) {
+  if (!acceptors_.empty()) {
     connections_.remove_if([&](const Connection& other) { return &other == &connection; });
   } else if (std::ranges::all_of(connections_, &Connection::is_finished)) {
     connections_.clear();
   }
 }
 
-void Export::on_readable() {
-  is_listener_ready_ = true;
-  context_.server.schedule(*this);
+// Each listener has its own limit, so that readers cannot keep the writer from reconnecting.
+void Export::accept_connection(const Acceptor& acceptor) {
+  std::unique_ptr<io::Socket> socket = acceptor.listener->accept();
+  const std::size_t connection_count =
+      std::ranges::count(connections_, acceptor.is_read_only, &Connection::is_read_only);
+  if (socket != nullptr &&
+      connection_count < context_.server.get_options().export_connection_count_max) {
+    connections_.emplace_back(context_, std::move(socket), acceptor.is_read_only);
+  }
 }
 
-void Export::accept_connection() {
-  is_listener_ready_ = false;
-  std::unique_ptr<io::Socket> socket = listener_->accept();
-  const std::size_t count_max = context_.server.get_options().export_connection_count_max;
-  if (socket != nullptr && connections_.size() < count_max) {
-    connections_.emplace_back(context_, std::move(socket));
-  }
+Export::Acceptor::Acceptor(ExportContext& context, std::unique_ptr<io::Listener> listener,
+                           bool is_read_only)
+    : context(context), listener(std::move(listener)), is_read_only(is_read_only) {
+  this->listener->set_observer(*this);
+}
+
+void Export::Acceptor::on_readable() {
+  is_ready = true;
+  context.server.schedule(context.task);
 }
 
 }  // namespace keel::nbd

@@ -12,13 +12,16 @@
 
 namespace keel::nbd {
 
-// Serves one volume to the clients of one listener. It gets the same share of the core as any other
-// export, however many connections it has.
-class Export : public exports::VolumeExport, private io::SocketObserver {
+// Serves one volume to the clients of its listeners. It gets the same share of the core as any
+// other export, however many connections it has.
+class Export : public exports::VolumeExport {
  public:
   // `name` has at most kStringBytesMax. `server` and `volume` must outlive the export.
   Export(exports::Server& server, std::string name, exports::Volume& volume,
          std::unique_ptr<io::Listener> listener);
+
+  // The clients of `listener` cannot write, and their reads exclude no writer.
+  void add_read_only_listener(std::unique_ptr<io::Listener> listener);
 
   void set_qos(const qos::Settings& settings, Duration p99_budget) override;
   void close() override;
@@ -26,14 +29,23 @@ class Export : public exports::VolumeExport, private io::SocketObserver {
   std::size_t get_connection_count() const override { return connections_.size(); }
 
  private:
+  struct Acceptor final : io::SocketObserver {
+    Acceptor(ExportContext& context, std::unique_ptr<io::Listener> listener, bool is_read_only);
+
+    void on_readable() override;
+
+    ExportContext& context;
+    const std::unique_ptr<io::Listener> listener;
+    const bool is_read_only;
+    bool is_ready = false;
+  };
+
   std::size_t run_slice(std::size_t slice_bytes) override;
-  void on_readable() override;
-  void accept_connection();
+  void accept_connection(const Acceptor& acceptor);
   void remove_connection(const Connection& connection);
 
   ExportContext context_;
-  std::unique_ptr<io::Listener> listener_;
-  bool is_listener_ready_ = false;
+  std::list<Acceptor> acceptors_;  // Empty after close().
   std::list<Connection> connections_;
 };
 

@@ -75,8 +75,11 @@ std::vector<MetaContext> list_contexts(const exports::Volume& volume) {
 
 }  // namespace
 
-Negotiation::Negotiation(std::string_view export_name, const exports::Volume& volume)
-    : export_name_(export_name), volume_(volume) {
+Negotiation::Negotiation(std::string_view export_name, const exports::Volume& volume,
+                         bool is_read_only)
+    : export_name_(export_name),
+      volume_(volume),
+      extensions_{is_read_only || volume.is_read_only()} {
   append_output(get_object_bytes(Greeting{}));
 }
 
@@ -220,9 +223,10 @@ void Negotiation::handle_meta_context(Bytes data) {
 
 ExportDescription Negotiation::describe_export() const {
   std::uint16_t flags = kExportHasFlags | kExportSendFlush | kExportSendFua | kExportSendCache;
-  if (!is_relayed_ || volume_.is_read_only()) flags |= kExportCanMultiConn;
-  flags |= volume_.is_read_only() ? kExportReadOnly
-                                  : kExportSendTrim | kExportSendWriteZeroes | kExportSendFastZero;
+  if (!is_relayed_ || extensions_.is_read_only) flags |= kExportCanMultiConn;
+  flags |= extensions_.is_read_only
+               ? kExportReadOnly
+               : kExportSendTrim | kExportSendWriteZeroes | kExportSendFastZero;
   if (extensions_.has_structured_replies) flags |= kExportSendDontFragment;
   return {volume_.get_size_bytes(), flags};
 }

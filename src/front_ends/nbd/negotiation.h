@@ -25,7 +25,7 @@ class Negotiation {
   };
 
   // The arguments must outlive this object. The initial output is the greeting.
-  Negotiation(std::string_view export_name, const exports::Volume& volume);
+  Negotiation(std::string_view export_name, const exports::Volume& volume, bool is_read_only);
 
   // Handles at most one message, and removes it from the front of `input`. Returns false if it
   // needs more input.

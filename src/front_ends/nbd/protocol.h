@@ -199,8 +199,9 @@ static_assert(sizeof(OptionReplyHeader) == 20 && sizeof(ExportDescription) == 10
 static_assert(sizeof(RequestHeader) == 28 && sizeof(SimpleReply) == 16);
 static_assert(sizeof(ChunkHeader) == 20 && sizeof(ErrorChunkPrefix) == 6);
 
-// What a client enabled in the handshake.
+// What the handshake has established.
 struct Extensions {
+  bool is_read_only = false;
   bool has_structured_replies = false;
   boost::container::static_vector<std::uint32_t, kSelectedContextCountMax> context_ids;
 };

@@ -5,28 +5,19 @@
 
 namespace keel::nbd {
 
-// The byte ranges that one connection has read, and which of them have been written since. Its
-// memory is bounded.
+// Byte ranges that have been read. Its memory is bounded, so it may also contain others.
 class ReadSet {
  public:
   void record_read(std::uint64_t begin_bytes, std::uint64_t end_bytes);
-  void record_write(std::uint64_t begin_bytes, std::uint64_t end_bytes);
-
-  // Whether a range has been written, and not been read again.
-  bool is_stale() const { return !stale_ranges_.empty() || is_possibly_stale_; }
+  bool overlaps_range(std::uint64_t begin_bytes, std::uint64_t end_bytes) const;
 
  private:
   using Range = boost::icl::right_open_interval<std::uint64_t>;
-  using Ranges = boost::icl::interval_set<std::uint64_t, std::less, Range>;
 
   static constexpr std::size_t kRangeCountMax = 1024;
 
-  void limit_stale_ranges();
-
-  Ranges current_ranges_;
-  Ranges stale_ranges_;
-  Range overflow_range_;            // Covers the reads for which current_ranges_ had no room.
-  bool is_possibly_stale_ = false;  // The ranges are no longer known, so no read ends this state.
+  boost::icl::interval_set<std::uint64_t, std::less, Range> ranges_;
+  Range overflow_range_;  // Covers the reads for which ranges_ had no room.
 };
 
 }  // namespace keel::nbd

@@ -1,8 +1,16 @@
 #include "front_ends/nbd/writer_exclusion.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace keel::nbd {
+namespace {
+
+bool is_read(const Request& request) {
+  return request.operation == Operation::kRead || request.operation == Operation::kBlockStatus;
+}
+
+}  // namespace
 
 void WriterExclusion::add_relayed_member(Member& member) {
   if (!std::exchange(member.is_relayed_, true)) candidates_.push_back(member);
@@ -10,14 +18,17 @@ void WriterExclusion::add_relayed_member(Member& member) {
 
 // A write on the Unix socket shows that its client is alive, so each one excludes. Over TCP only
 // the first does, because the later ones may be the backlog of a dead client.
-WriterExclusion::Admission WriterExclusion::admit_write(Member& member) {
+WriterExclusion::Admission WriterExclusion::admit_write(Member& member, TimePoint now) {
   if (member.is_relayed_ && !member.ListNode<CandidateTag>::is_linked())
     return Admission::kExcluded;
-  if (member.ListNode<ReaderTag>::is_linked()) {
-    if (member.reads_.is_stale()) return Admission::kStaleRead;
-    member.reads_ = {};
-    member.ListNode<ReaderTag>::unlink();
+  // Either this client is dead and the later one its successor, or the reverse. Only one may write.
+  if (member.is_relayed_ && has_later_candidate(member)) {
+    member.wait_deadline_ = std::min(member.wait_deadline_, now + kWaitTimeout);
+    if (now < member.wait_deadline_) return Admission::kWaiting;
+    member.ListNode<CandidateTag>::unlink();
+    return Admission::kExcluded;
   }
+  member.wait_deadline_ = kNever;
   const bool is_first_write = !std::exchange(member.has_written_, true);
   if (candidates_.empty() || (member.is_relayed_ && !is_first_write)) return Admission::kAdmitted;
   if (!member.has_hung_up()) {
@@ -29,16 +40,26 @@ WriterExclusion::Admission WriterExclusion::admit_write(Member& member) {
   return Admission::kAdmitted;
 }
 
-void WriterExclusion::record_submission(Member& member, const Request& request) {
-  const std::uint64_t end_bytes = request.offset_bytes + request.length_bytes;
-  if (request.operation == Operation::kRead || request.operation == Operation::kBlockStatus) {
-    const bool is_reader = member.ListNode<ReaderTag>::is_linked();
-    if (member.has_written_ || (!is_reader && candidates_.empty())) return;
-    member.reads_.record_read(request.offset_bytes, end_bytes);
-    if (!is_reader) readers_.push_back(member);
-  } else if (member.is_relayed_) {
-    for (Member& reader : readers_) reader.reads_.record_write(request.offset_bytes, end_bytes);
+bool WriterExclusion::changes_foreign_read(const Member& member, const Request& request) {
+  return member.is_relayed_ && !is_read(request) &&
+         member.foreign_reads_.overlaps_range(request.offset_bytes,
+                                              request.offset_bytes + request.length_bytes);
+}
+
+void WriterExclusion::record_submission(const Member& member, const Request& request) {
+  if (!is_read(request)) return;
+  for (Member& candidate : candidates_) {
+    if (&candidate != &member && candidate.is_negotiated()) {
+      candidate.foreign_reads_.record_read(request.offset_bytes,
+                                           request.offset_bytes + request.length_bytes);
+    }
   }
+}
+
+bool WriterExclusion::has_later_candidate(const Member& member) const {
+  return std::any_of(
+      std::next(candidates_.iterator_to(member)), candidates_.end(),
+      [](const Member& later) { return later.is_negotiated() && !later.has_hung_up(); });
 }
 
 // A later connection that is still in its handshake has sent no write, and may replace `writer`.

@@ -3,21 +3,23 @@
 #include <cstdint>
 
 #include "common/base/intrusive_list.h"
+#include "common/base/time.h"
 #include "front_ends/nbd/read_set.h"
 #include "keel/request.h"
 
 namespace keel::nbd {
 
-// Keeps the writes of a dead TCP client from following those of its successor. They cannot be told
-// from a live client's, so at most one TCP connection of an export writes, and only until another
-// connection does. See journal/bugs/delayed-tcp-write-replaces-successor.md.
+// Keeps the writes of a dead TCP client from following the reads and writes of its successor. They
+// cannot be told from a live client's, and only a handshake shows that a client is alive. So a TCP
+// connection may write only until another connection may have taken over, and then its client must
+// reconnect. Read-only connections take no part. See
+// journal/bugs/delayed-tcp-write-replaces-successor.md.
 class WriterExclusion {
  public:
   struct CandidateTag;
-  struct ReaderTag;
 
   // The state of one connection.
-  class Member : public ListNode<CandidateTag>, public ListNode<ReaderTag> {
+  class Member : public ListNode<CandidateTag> {
    public:
     virtual ~Member() = default;
 
@@ -31,28 +33,34 @@ class WriterExclusion {
 
     bool is_relayed_ = false;
     bool has_written_ = false;
-    ReadSet reads_;  // Empty after the first write.
+    TimePoint wait_deadline_ = kNever;  // Of the write that has Admission::kWaiting.
+    ReadSet foreign_reads_;             // What other connections have read since its handshake.
   };
 
-  // Unless its write is admitted, the connection must end.
   enum class Admission : std::uint8_t {
     kAdmitted,
-    kExcluded,   // Another connection has started to write.
-    kStaleRead,  // The write may depend on data that a dead client has changed since.
+    kWaiting,   // A later TCP connection is open, and may close soon. Ask again.
+    kExcluded,  // The connection must end.
   };
+
+  // How long a write waits for the end of a later connection, such as that of nbdinfo.
+  static constexpr Duration kWaitTimeout = 1s;
 
   // Marks `member` as a TCP connection, during its handshake.
   void add_relayed_member(Member& member);
   // Call it when the header of a write or trim arrives. It may be repeated.
-  Admission admit_write(Member& member);
+  Admission admit_write(Member& member, TimePoint now);
+  // Returns whether `request` would change data that another connection has read since the
+  // handshake of `member`, perhaps after its client's death. The connection must then end.
+  static bool changes_foreign_read(const Member& member, const Request& request);
   // Call it when the volume has accepted `request`.
-  void record_submission(Member& member, const Request& request);
+  void record_submission(const Member& member, const Request& request);
 
  private:
+  bool has_later_candidate(const Member& member) const;
   void exclude_other_members(const Member& writer);
 
   IntrusiveList<Member, CandidateTag> candidates_;  // TCP members that may write, the oldest first.
-  IntrusiveList<Member, ReaderTag> readers_;        // Those with reads_.
 };
 
 }  // namespace keel::nbd

@@ -35,6 +35,7 @@ enum class Format;
 struct AttachFlags {
   bool is_forced = false;
   bool is_over_tcp = false;
+  bool prints_read_only_uri = false;
   bool is_vhost = false;
   bool is_standby = false;
   bool allows_reconnect = false;

@@ -341,10 +341,12 @@ void add_attach_flags(CLI::App& command, AttachFlags& flags) {
   command.add_flag("--force", flags.is_forced, "Take it from its holder, whose I/O then fails");
   command.add_flag("--tcp", flags.is_over_tcp,
                    "Also export it over TCP with TLS, and print that URI");
+  command.add_flag("--read-only-uri", flags.prints_read_only_uri,
+                   "Print the URI for backups and other readers, which never disconnect a writer");
   command
       .add_flag("--vhost", flags.is_vhost,
                 "Export it as a vhost-user-blk device instead, and print its socket")
-      ->excludes("--tcp");
+      ->excludes("--tcp", "--read-only-uri");
 }
 
 void attach_volume(const std::string& name, const AttachFlags& flags, Format format) {
@@ -360,7 +362,7 @@ void attach_volume(const std::string& name, const AttachFlags& flags, Format for
   });
   if (flags.is_over_tcp) attachment = client.export_over_tcp(name);
   if (format == Format::kJson) return print_json(attachment);
-  fmt::print("{}\n", attachment.uri);
+  fmt::print("{}\n", flags.prints_read_only_uri ? attachment.read_only_uri : attachment.uri);
 }
 
 void add_detach_flag(CLI::App& command, bool& is_forced) {

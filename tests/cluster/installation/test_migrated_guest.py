@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import time
+from pathlib import Path
 
 import nbd
 import pytest
@@ -130,11 +131,27 @@ def test_record_of_the_handover_precedes_the_first_write_of_the_destination(
     process_id = cluster.get_processes()["agent"]["pid"]
     source.start_migration(destination)
     source.finish_migration(destination)
-    start_time = time.monotonic()
     destination.write_block(2)
     os.kill(process_id, signal.SIGKILL)
-    save_timeout_seconds = 2  # A handover proceeds without its record after this time.
-    assert is_handover_recorded(cluster) or time.monotonic() - start_time >= save_timeout_seconds
+    assert is_handover_recorded(cluster)
+
+
+def test_handover_waits_while_no_directory_records_it(cluster, source, destination):
+    record_path, = cluster.directory.glob("agent/state/*.attachment")
+    record_path.unlink()
+    record_path.mkdir()
+    socket_directory = Path(cluster.list_attachments()[0]["uri"]).parent
+    (socket_directory / "state-fallback").touch()
+    source.start_migration(destination)
+    source.finish_migration(destination)
+    destination.submit_request(is_write=True)
+    log_path = cluster.directory / "agent/log"
+    wait_until(lambda: "cannot update the record" in log_path.read_text(), "the save has failed")
+    time.sleep(5)  # A shorter time could only hide a failure.
+    assert destination.read_integer("w", USED_ADDRESS + 2) == 0
+    record_path.rmdir()
+    destination.wait_for_request()
+    assert is_handover_recorded(cluster)
 
 
 def test_handover_proceeds_if_its_record_cannot_be_saved(

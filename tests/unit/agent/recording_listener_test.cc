@@ -17,7 +17,8 @@ constexpr VolumeId kVolumeId{7};
 class RecordingListenerTest : public testing::Test, private io::SocketObserver {
  protected:
   RecordingListenerTest() {
-    recorder_.start_recording(kVolumeId, getpid(), [end = block_end_.get_future()] { end.wait(); });
+    recorder_.start_recording(kVolumeId, getpid(),
+                              [end = block_end_.get_future()](bool) { end.wait(); });
     listener_->set_observer(*this);
   }
   ~RecordingListenerTest() override { unblock_recorder(); }
@@ -32,6 +33,21 @@ class RecordingListenerTest : public testing::Test, private io::SocketObserver {
     while (std::exchange(is_readable_, false)) {
       if (listener_->accept() != nullptr) ++accepted_count_;
     }
+  }
+
+  void advance_time(Duration duration) {
+    timers_.set_time(timers_.get_time() + duration);
+    timers_.run_due_timers(1);
+    run_iteration();
+  }
+  void wait_for_recorder() {
+    std::promise<void> completion;
+    std::future<void> result = completion.get_future();
+    recorder_.start_recording(
+        kVolumeId, getpid(),
+        [completion = std::move(completion)](bool) mutable { completion.set_value(); });
+    result.wait();
+    run_iteration();
   }
 
   test::TemporaryDirectory directory_{"/tmp"};
@@ -63,25 +79,17 @@ TEST_F(RecordingListenerTest, ConnectionsWaitForTheRecorder) {
   });
 }
 
-TEST_F(RecordingListenerTest, BlockedRecorderDelaysAConnectionOnlyUntilTheTimeout) {
+TEST_F(RecordingListenerTest, BlockedRecorderDelaysAConnectionWithoutATimeout) {
   connect_client();
-  timers_.set_time(timers_.get_time() + RecordingListener::kRecordTimeout);
-  timers_.run_due_timers(1);
-  run_iteration();
-  EXPECT_EQ(accepted_count_, 1);
+  advance_time(1h);
+  EXPECT_EQ(accepted_count_, 0);
 }
 
 TEST_F(RecordingListenerTest, RecorderMayFinishAfterTheListenerIsDestroyed) {
   connect_client();
   listener_.reset();
-  std::promise<void> completion;
-  std::future<void> result = completion.get_future();
-  recorder_.start_recording(kVolumeId, getpid(), [completion = std::move(completion)]() mutable {
-    completion.set_value();
-  });
   unblock_recorder();
-  result.wait();
-  run_iteration();
+  wait_for_recorder();
   EXPECT_EQ(accepted_count_, 0);
 }
 

@@ -11,9 +11,17 @@ namespace keel::nbd {
 // An export named "disk" whose volume and clients are in memory.
 struct MemoryExport {
   MemoryExport(exports::Server& server, std::size_t size_bytes)
-      : volume(size_bytes), nbd_export(server, "disk", volume, clients.listen()) {}
+      : volume(size_bytes), nbd_export(server, "disk", volume, clients.listen()) {
+    nbd_export.add_read_only_listener(read_only_clients.listen());
+  }
+
+  void deliver_readiness() {
+    clients.deliver_readiness();
+    read_only_clients.deliver_readiness();
+  }
 
   MemoryClients clients;
+  MemoryClients read_only_clients;
   exports::MemoryVolume volume;
   Export nbd_export;
 };

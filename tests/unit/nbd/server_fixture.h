@@ -21,7 +21,7 @@ class ServerFixture : public testing::Test {
                                                    .preallocated_bytes = 0};
 
   bool run_iteration() {
-    for (MemoryExport& entry : exports_) entry.clients.deliver_readiness();
+    for (MemoryExport& entry : exports_) entry.deliver_readiness();
     bool has_worked = scheduler_.poll(now_);
     for (MemoryExport& entry : exports_) has_worked |= entry.volume.poll(now_);
     return has_worked;
@@ -39,8 +39,8 @@ class ServerFixture : public testing::Test {
   }
 
   // Returns a client in the transmission phase with simple replies, and without output.
-  Channel& connect_client(MemoryExport& target) {
-    Channel& channel = target.clients.connect();
+  Channel& connect_client(MemoryExport& target, bool is_read_only = false) {
+    Channel& channel = (is_read_only ? target.read_only_clients : target.clients).connect();
     write_handshake(channel, /*has_extensions=*/false);
     run_until_idle();
     channel.output.clear();
