@@ -1,0 +1,57 @@
+# Where the time goes
+
+The main job at commit b1c60a04, on AMD EPYC guests, on 2027-01-10. Figures marked † are from a model that tested on a busy machine, and were not repeated.
+
+## The main job on 32 cores
+Four single-core nodes, `ram` media with the `nvme` profile. Three alternating runs on a quiet machine.
+
+| | 37dcc9b | b1c60a04 | Limit |
+|---|---|---|---|
+| `bench/main-job`: worst p99 in µs; the budget is 1,000 | 758, 791, 799 | 905, 979, **1,073** | about 130 for one read |
+| `bench/fan-in --case limit`: kIOPS a core in budget | 25, 40, 40 | 30, 30, 35 | 77 on kernel UDP; 227 on AF_XDP |
+| The same, offering 80,000 a core: worst p99 ÷ budget | 5 to 7 | 317 to 1,053 | |
+| IOPS that a core sells by default (one run) | | 18,675 | |
+| Lone requests a shard, at depth 2: with 3 shards; with 12 (one run) | | 53,000; 37,000 | |
+| One volume, vhost-user-blk, six agent cores: reads; writes (one run) | | 259,000; 284,000 | |
+
+**The limit.** At 70% reads a request is 1.3 exchanges with a block and 0.7 epoch checks. A bare core needs 6.75 and 5.9 µs for those on kernel UDP (12.9 µs a request), and 2.74 and 1.2 µs on AF_XDP (4.4 µs). Keel's rate in budget corresponds to about 28 µs; above it, queues form and requests share packets.
+
+**Where it goes,** at 30,000 IOPS a core from 300 clients. The median read takes 134 µs and the median write 92. Of the mean, 85 µs are media, 74 the network and sockets, and 1 the two schedulers' queues.
+A shard's core, idle polls included, spends 40% in `sendmsg` (17 points of that deliver to the client on loopback), 8% in `recvmmsg`, 18% elsewhere in the kernel, 25% in Keel and 8% in copies and checksums. So the cores are busy, not waiting.
+In Keel itself, a lone request runs 16,000 instructions in the client and 14,000 to 20,000 in the shards, and touches about 280 cache lines on each side. † A warm replica needs 1.5 to 2.7 µs, so the rest is cache misses. †
+
+Database-like workloads of 100,000 to 200,000 IOPS from 300 to 650 clients, which another model sized for four good cores and which need a raised `capacity_iops`, keep their budgets at half their rate. At the full rate they miss by 6 to 2,500 times.
+
+## The main job at full size
+400 machines with 4 vCPUs, each with one node and five clients; three control machines; 20 racks; 30,063 volumes. `bench/fleet-scenario faults --node-iops 3750 7500 11000 15000 --seconds 12`, one run.
+No more than 500 machines were available. Shards were not pinned, `capacity_iops_min` was 200,000, and each volume had 2 MiB of data. The network is a tunnel that uses the guests' CPUs, with a round trip of at least 3 ms.
+**The limit** is a probe that sent the same reads and writes as bare UDP on the same machines, just afterwards. Its rates include replies up to 1 s after each 5 s step, so under overload they are up to 20% too high.
+
+| Offered, million IOPS | 1.5 | 3.0 | 4.4 | 6.0 |
+|---|---|---|---|---|
+| Completed by Keel | 1.42 | 2.51 | 3.32 | **3.91** |
+| By bare packets; with epoch checks | 1.50 | 2.98 | 4.21 | 5.10; 3.05 |
+| Keel's p50; p99, ms | 15; 4,278 | 55; 6,879 | 124; 9,865 | 1,535; 13,086 |
+| Bare p50 of the median machine | 5 | 14 | 42 | 223 |
+| A volume's p99: 50%; 90%; last | 152; 338; 11,207 | 251; 608; 11,341 | 265; 793; 14,965 | 329; 2,500; 22,414 |
+| A machine's bare p99: 50%; 90%; last | 207; 297; 1,093 | 1,102; 1,892; 4,284 | 2,391; 3,014; 4,940 | 3,475; 4,132; 5,714 |
+| Mean ms of the 300 busiest volumes: client queue; network; failover; shard queue; media | 4.0; 19; 0.8; 0.02; 0.2 | 4.0; 18; 0.1; 0.02; 0.2 | 4.8; 23; 0.4; 0.06; 0.2 | 5.2; 27; 0.2; 0.09; 0.2 |
+| % of one CPU: shard; clients; tunnel; stolen; idle | 26; 34; 54; 79; 148 | 28; 41; 62; 75; 132 | 32; 46; 67; 66; 127 | 33; 48; 71; 62; 121 |
+| Datagrams a request; TCP is not counted | 3.9 | 3.1 | 2.8 | 2.5 |
+
+- None of 222 million blocks was wrong, and no request failed. That covers the 381 clients' machines that finished; the load of the other 19 counts as not completed.
+- **Machines mostly waited for the network,** and the shards' queues were empty. The clients held requests back: at 1.5 million, without aggressors or faults, there was one `busy` for every 6 to 13 requests, all within reservations.
+- **The last ones were slower machines.** The 19 fell further behind than a phase's drain and gave up, nine of them in the first phase, at 1.5 million. Those nine had lost 1.0 to 2.3 of their 4 vCPUs to the host (the median machine 0.5), but bare packets got through on them with a p99 below 0.75 s.
+- Phases without a node fault had 1,100 to 2,400 failovers at 1.5 million, and 28,733 in the first. 1,000 to 2,000 stripes were degraded most of the time, and nearly every status had some unavailable.
+- A rack's pause of 8 s degraded 31,000 stripes, and 3,000 remained 11 s after it. A new leader took under 6 s. Creating all volumes took about 30 s, and attaching them 30 s.
+
+The throttling also shows on one machine: behind a plain 20 ms round trip, volumes at a fifth of their reservations get 35,882 `busy` and a p99 of 851 ms. It does not reproduce the false failovers. Stopping the client process alone reproduces neither.
+
+## What follows
+
+| Finding | Kind | Remedy |
+|---|---|---|
+| On 32 cores, a request costs the storage cores 28 µs against a limit of 12.9 on kernel UDP and 4.4 on AF_XDP | Busy | Less to do: batched packets, AF_XDP, and a short path with compact state |
+| At full size, the shards' queues were empty while clients throttled themselves and failed over | Waiting | Other coordination: one transport, whose window ignores latency that is no queue, and which judges a shard against its peers |
+| The last machines had lost CPUs to their host | Tail | A slow machine must harm only its own volumes |
+| No run had a map larger than its cache | Not measured | A benchmark of the store at TiB sizes, and a journal in place of a leaf write for each update |
