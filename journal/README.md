@@ -1,11 +1,12 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their measurements, and what failed. An entry describes the code
-of its time; the [manual](../README.md#documentation) describes the present. [thresholds.md](thresholds.md) lists the constants and special cases that the manual omits, and
+of its time; the [manual](../README.md#documentation) describes the present.
 [experiments/](experiments) has the designs that were built and rejected.
 
 ## Results
 
+- [Where the time goes](where-the-time-goes.md)
 - [Results after the request path's redesign](results-request-path.md)
 - [The cost of the correctness fixes](cost-of-correctness-fixes.md)
 - [Full results of release 0.1.0](results-0.1.0.md)

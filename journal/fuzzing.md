@@ -64,3 +64,14 @@ libFuzzer's entropic schedule took 12% to 27% of the samples in a profile of cor
 off. Replaying the 1 MiB logs of the restarted nodes was about a quarter of the `shard` target's
 time, so its logs have 128 KiB. Clang 14 cannot compile coroutines with `-fsanitize=function`
 ("Cannot represent a difference across sections"), so the store is built without that check.
+
+## What each target checks
+
+| Target | Input | Further checks |
+|---|---|---|
+| `shard` | Requests of a lease holder with a valid capability, raw bytes, and falsified replies of pull sources, against three simulated nodes | A second volume never fails over, and has its blocks on both replicas after a restart |
+| `client` | Requests, falsified replies of real shards, pauses, takeovers and replacement orders | A detach ends, and each request completes exactly once |
+| `store` | Changes to the superblocks, log, checkpoint and map pages of a small store, usually with repaired checksums | The store reports damage, or can be read, written, checkpointed, reopened and emptied |
+| `nbd` | Options, requests and raw bytes on three connections | The server neither spins nor keeps a closed connection |
+| `vhost` | A guest's requests, changes to its rings at any time, the front end's messages, stalls and restarts | No byte outside the guest's memory changes, and no request outside the volume is submitted |
+| `text` | Sizes, bandwidths, durations, CPU lists and endpoints | An accepted value survives formatting and parsing |

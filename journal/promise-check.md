@@ -223,3 +223,21 @@ but longer than the 0.3 s of the other scans, and was not traced.
 - The power loss keeps direct writes, as [before](power-loss.md#what-this-can-and-cannot-show). It also keeps the boot
   identifier and the clocks, so a restarted agent skips the 2 s wait that follows a real reboot.
 - Rates during faults, the recovery budget, the agent's memory, live migration and vhost-user-blk.
+
+## The evidence for each promise
+
+| Promise | Evidence |
+|---|---|
+| P1: one node alone acknowledges no write | Writes sent while all other nodes are dead |
+| P1: an acknowledged write survives the crash, partition or loss of a node | Reads of everything after faults, and at the end without each node in turn |
+| P2: a read returns the latest acknowledged write | Every read: each sector must be linearizable |
+| P2: a write under a stale lease is neither acknowledged nor read | The previous holder keeps receiving requests after a forced attach |
+| P2: a write takes effect before its error or its connection's end, or never | Every later read and snapshot. It must also precede the next attach |
+| No read returns corrupt or misplaced data, or a torn 4 KiB block | Each sector holds its write's identifier and its own index |
+| Only another client's attach or a full store fails a request | Every reply |
+| A snapshot is its volume's state at one instant of its creation | Its first read |
+| A snapshot never changes, and a clone only by its own writes | Reads at random, before each deletion, and at the end |
+| Every stripe serves I/O while one node is away | A write and a read on each stripe |
+| A damaged map page is repaired, and costs no store | The store's identifier, and the final reads |
+| A full store with snapshots answers reads and trims | Thousands of trims that each need a map page |
+| After faults, I/O resumes, commands succeed and the cluster heals unaided | Within 180 s after each episode. No process may exit by itself |

@@ -6,7 +6,6 @@
 #include <cstdlib>
 
 #include "common/config/units.h"
-#include "common/logging/log.h"
 #include "control_plane/api/heartbeat.h"
 #include "control_plane/api/volume.h"
 #include "control_plane/metrics/metrics_config.h"
@@ -73,17 +72,6 @@ std::optional<media::DeviceProfile> read_profile(const config::Table& root) {
   return profile;
 }
 
-// The nodes of release 0.1.0 needed the secret, with which any node can open every shard.
-void warn_about_cluster_secret(const config::Table& root) {
-  for (const char* key : {"cluster_secret", "cluster_secret_file"}) {
-    if (root.get_string(key, "").empty()) continue;
-    logging::log_warning(
-        "a node does not use the cluster secret: delete this key and the secret from the "
-        "node, and give the controllers a new secret",
-        {{"key", key}});
-  }
-}
-
 std::optional<std::filesystem::path> read_state_directory(const config::Table& root) {
   if (root.has_key("state_directory")) return root.get_path("state_directory");
   // systemd separates the directories of a unit with colons.
@@ -138,7 +126,6 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
   node.failure_domain = root.get_string("failure_domain", node.name);
   api::validate_name("failure_domain", node.failure_domain);
   node.controller_access = config::read_controller_access(root);
-  warn_about_cluster_secret(root);
   node.media = root.get_choice<MediaKind>(
       "media", {{"file", MediaKind::kFile}, {"ram", MediaKind::kRam}}, node.media);
   node.device_profile = read_profile(root);

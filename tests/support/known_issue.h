@@ -7,7 +7,7 @@
 
 namespace keel::test {
 
-// Runs `check`, which states a promise that one of the README's known issues breaks, and skips the
+// Runs `check`, which states a promise that an entry of docs/known-issues.md breaks, and skips the
 // test if an expectation of `check` fails. Use it where that depends on timing.
 inline void allow_known_issue(const std::function<void()>& check) {
   testing::TestPartResultArray failures;

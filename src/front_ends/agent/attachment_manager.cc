@@ -416,9 +416,6 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
   const wire::Lease lease = lease_client_.acquire_lease(volume_name, volume_id, options);
   if (!lock) lock.emplace(*this, lease.volume_id);
   try {
-    // A controller of an earlier release has the lineage_id only in the lease.
-    if (lease.lineage_id && !is_continued)
-      check_former_clients(volume_name, *lease.lineage_id, options);
     // A fenced TCP client could reconnect with the key.
     if (!is_continued && !options.allows_reconnect &&
         !lease.stripes.front().capability.is_read_only)
