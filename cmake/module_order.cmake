@@ -1,7 +1,7 @@
 # Fails the configuration if a file of src/ includes a module that follows its own in this list, or
 # one of the modules that it must not know.
 set(modules
-    common/base common/model common/io common/logging common/config common/reactor
+    common/base common/model common/io common/logging common/config common/reactor common/xdp
     data_plane/qos data_plane/wire data_plane/store data_plane/transport data_plane/replication
     data_plane/shard data_plane/client data_plane/media
     control_plane/security control_plane/http control_plane/api control_plane/metrics

@@ -92,6 +92,10 @@ ShardConfig read_shard(const config::Table& table, std::span<const ShardConfig> 
     shard.size_bytes = read_size(table, "size", kShardBytesMin, media::kDeviceBytesMax);
   }
   if (table.has_key("cpu")) shard.cpu = table.get_integer("cpu", 0, config::kCpuCountMax - 1);
+  if (table.has_key("xdp_queue"))
+    shard.xdp_queue = table.get_integer("xdp_queue", 0, kXdpQueueCountMax - 1);
+  if (table.has_key("network_namespace"))
+    shard.network_namespace = table.get_path("network_namespace");
   if (is_wildcard(shard.endpoint)) {
     table.reject_value("listen", "clients connect to this address, so it cannot be a wildcard");
   }
@@ -129,6 +133,8 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
   node.media = root.get_choice<MediaKind>(
       "media", {{"file", MediaKind::kFile}, {"ram", MediaKind::kRam}}, node.media);
   node.device_profile = read_profile(root);
+  node.network = root.get_choice<NetworkKind>(
+      "network", {{"udp", NetworkKind::kUdp}, {"xdp", NetworkKind::kXdp}}, node.network);
   node.is_spinning = root.get_boolean("spin", node.is_spinning);
   if (root.has_key("capacity_iops")) {
     node.capacity_iops = root.get_integer("capacity_iops", 1, kCapacityIopsMax);

@@ -15,14 +15,18 @@
 namespace keel::node {
 
 inline constexpr std::uint64_t kShardBytesMin = std::uint64_t{64} << 20;
+inline constexpr unsigned kXdpQueueCountMax = 1024;
 
 enum class MediaKind : std::uint8_t { kFile, kRam };
+enum class NetworkKind : std::uint8_t { kUdp, kXdp };
 
 struct ShardConfig {
   std::filesystem::path path;
   std::optional<std::uint64_t> size_bytes;
   Endpoint endpoint;
   std::optional<unsigned> cpu;
+  std::optional<unsigned> xdp_queue{};
+  std::optional<std::filesystem::path> network_namespace{};
 };
 
 // The TOML keys (docs/reference/configuration.md). Paths are relative to the file's directory.
@@ -33,6 +37,7 @@ struct ShardConfig {
 //   token_file = "node.token"
 //   media = "file"                           # or "ram", whose paths must be on tmpfs
 //   device_profile = "none"                  # or "nvme" or "flash"
+//   network = "udp"                          # or "xdp": AF_XDP on the shards' interfaces
 //   spin = true                              # false: pinned shards too block when idle
 //   capacity_iops = 150000                   # of each shard; default: from the cost model
 //   capacity_iops_min = 0                    # admission may book this much of a slower shard
@@ -56,12 +61,15 @@ struct ShardConfig {
 //   size = "100GiB"                          # limit of growth; default: the file system's size
 //   listen = "127.0.0.1:7500"                # as clients reach it; port 0 picks a free port
 //   cpu = 2                                  # default: not pinned, and blocks when idle
+//   xdp_queue = 4                            # default: its index among the interface's shards
+//   network_namespace = "/run/netns/storage" # of the shard's sockets; default: the node's
 struct NodeConfig {
   std::string name;
   std::string failure_domain;
   config::ClientConfig controller_access;
   MediaKind media = MediaKind::kFile;
   std::optional<media::DeviceProfile> device_profile;
+  NetworkKind network = NetworkKind::kUdp;
   bool is_spinning = true;
   std::optional<std::uint64_t> capacity_iops;
   // Lets a development cluster on a slow disk admit ordinary volumes. It is zero by default,

@@ -47,6 +47,7 @@ void exit_after_failure(const std::string& message) {
 struct NodeDaemon::State {
   NodeConfig config;
   std::optional<ResourcePlanner> planner;
+  std::vector<ShardNetwork> networks;
   std::deque<ShardThread> shards;
   std::optional<HeartbeatThread> heartbeat;
   std::optional<UsageThread> usage;
@@ -56,11 +57,13 @@ struct NodeDaemon::State {
 NodeDaemon::NodeDaemon(const NodeConfig& config, const FailureHandler& on_failure)
     : state_(std::make_unique<State>()) {
   state_->config = config;
+  state_->networks = ShardNetwork::open_networks(state_->config);
   const std::vector<unsigned> background_cpus =
       reactor::get_background_cpus(list_polling_cpus(config));
   ResourcePlanner& planner = state_->planner.emplace(state_->config, background_cpus);
   for (std::uint32_t index = 0; index < config.shards.size(); ++index)
-    state_->shards.emplace_back(state_->config, index, planner, on_failure);
+    state_->shards.emplace_back(state_->config, index, state_->networks[index], planner,
+                                on_failure);
   wait_for_stores(state_->shards, config.open_timeout);
   logging::log_info("opened the stores, which serve once the controller accepts them",
                     {{"node", config.name}, {"shard_count", config.shards.size()}});

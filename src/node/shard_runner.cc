@@ -37,11 +37,13 @@ void add_survey(const shard::MemberSurvey& survey, ShardReport& report) {
 }  // namespace
 
 ShardRunner::ShardRunner(reactor::Reactor& reactor, const NodeConfig& node,
-                         std::uint32_t shard_index, ResourcePlanner& planner)
+                         std::uint32_t shard_index, const ShardNetwork& network,
+                         ResourcePlanner& planner)
     : reactor_(reactor),
       node_(node),
       shard_index_(shard_index),
       path_(node.shards[shard_index].path.native()),
+      network_(network),
       planner_(planner),
       port_reservation_(reactor::reserve_tcp_port(node.shards[shard_index].endpoint)),
       endpoint_{node.shards[shard_index].endpoint.address,
@@ -213,7 +215,7 @@ void ShardRunner::fail_shard(std::string_view reason) {
 
 void ShardRunner::start_serving(const api::StoreDirective& directive) {
   shard_ =
-      shard::create_shard(reactor_.listen_tcp(endpoint_).listener, reactor_, *store_, buffer_pool_,
+      shard::create_shard(network_.listen(reactor_, endpoint_), reactor_, *store_, buffer_pool_,
                           {.node_key = directive.node_key,
                            .random_seed = generate_random<wire::Digest>(),
                            .cost_model = resources_.cost_model,

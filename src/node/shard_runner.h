@@ -10,6 +10,7 @@
 #include "control_plane/api/heartbeat.h"
 #include "data_plane/media/monitored_device.h"
 #include "data_plane/shard/shard.h"
+#include "node/shard_network.h"
 #include "node/shard_resources.h"
 
 namespace keel::node {
@@ -40,7 +41,7 @@ class ShardRunner final : public io::Poller {
   // Accesses no device yet. Throws Error if the shard's port is in use. The arguments must outlive
   // the runner.
   ShardRunner(reactor::Reactor& reactor, const NodeConfig& node, std::uint32_t shard_index,
-              ResourcePlanner& planner);
+              const ShardNetwork& network, ResourcePlanner& planner);
   ~ShardRunner() override;
 
   // Starts to open the store, if the shard's path has one.
@@ -81,6 +82,7 @@ class ShardRunner final : public io::Poller {
   const NodeConfig& node_;
   const std::uint32_t shard_index_;
   const std::string& path_;
+  const ShardNetwork& network_;
   ResourcePlanner& planner_;
   reactor::FileDescriptor port_reservation_;
   Endpoint endpoint_;

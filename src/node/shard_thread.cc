@@ -10,15 +10,16 @@
 namespace keel::node {
 
 ShardThread::ShardThread(const NodeConfig& node, std::uint32_t shard_index,
-                         ResourcePlanner& planner, NodeDaemon::FailureHandler on_failure)
+                         const ShardNetwork& network, ResourcePlanner& planner,
+                         NodeDaemon::FailureHandler on_failure)
     : shard_index_(shard_index),
       reactor_({.is_spinning = node.is_spinning && node.shards[shard_index].cpu.has_value()}),
       on_failure_(std::move(on_failure)),
       start_result_(opening_report_.get_future()),
       pending_report_(first_report_.get_future()),
-      thread_(reactor::start_thread(fmt::format("keel-shard-{}", shard_index),
-                                    node.shards[shard_index].cpu,
-                                    [this, &node, &planner] { run_shard(node, planner); })) {}
+      thread_(reactor::start_thread(
+          fmt::format("keel-shard-{}", shard_index), node.shards[shard_index].cpu,
+          [this, &node, &network, &planner] { run_shard(node, network, planner); })) {}
 
 void ShardThread::wait_until_started() { report_ = start_result_.get(); }
 
@@ -85,11 +86,13 @@ void ShardThread::restrict_leases(std::vector<qos::LeaseRestriction> leases) {
   });
 }
 
-void ShardThread::run_shard(const NodeConfig& node, ResourcePlanner& planner) {
+void ShardThread::run_shard(const NodeConfig& node, const ShardNetwork& network,
+                            ResourcePlanner& planner) {
   bool is_started = false;
   try {
     if (node.shards[shard_index_].cpu) reactor::prefault_heap();
-    runner_.emplace(reactor_, node, shard_index_, planner);
+    network.enter_namespace();
+    runner_.emplace(reactor_, node, shard_index_, network, planner);
     opening_report_.set_value(runner_->build_opening_report());
     is_started = true;
     runner_->start_opening();

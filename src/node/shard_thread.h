@@ -12,10 +12,10 @@ namespace keel::node {
 // Runs a ShardRunner on a thread of its own. Its methods are for one other thread at a time.
 class ShardThread {
  public:
-  // Starts to open the store, and requests the first report. `node` and `planner` must outlive the
+  // Starts to open the store, and requests the first report. The references must outlive the
   // thread.
-  ShardThread(const NodeConfig& node, std::uint32_t shard_index, ResourcePlanner& planner,
-              NodeDaemon::FailureHandler on_failure);
+  ShardThread(const NodeConfig& node, std::uint32_t shard_index, const ShardNetwork& network,
+              ResourcePlanner& planner, NodeDaemon::FailureHandler on_failure);
   ~ShardThread() { reactor_.stop(); }
 
   // Throws what kept the runner from being created. Later exceptions go to `on_failure`; a failed
@@ -37,7 +37,7 @@ class ShardThread {
   void restrict_leases(std::vector<qos::LeaseRestriction> leases);
 
  private:
-  void run_shard(const NodeConfig& node, ResourcePlanner& planner);
+  void run_shard(const NodeConfig& node, const ShardNetwork& network, ResourcePlanner& planner);
 
   const std::uint32_t shard_index_;
   reactor::Reactor reactor_;

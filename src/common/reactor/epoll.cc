@@ -24,8 +24,18 @@ Epoll::Epoll() : descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
   if (!descriptor_.is_valid()) throw_system_error("create", "an epoll instance");
 }
 
-void Epoll::wait(Duration timeout) {
+void Epoll::wait(Duration timeout, TimePoint recent_time) {
   std::size_t event_count = 0;
+  if (direct_watch_ != nullptr && direct_watch_->has_input_ && timeout == Duration::zero()) {
+    if (recent_time >= next_descriptor_poll_time_) {
+      event_count = read_events(1, {});
+      if (event_count == 0) next_descriptor_poll_time_ = recent_time + kDescriptorPollInterval;
+    }
+    events_[0] = {EPOLLIN, {.ptr = direct_watch_}};
+    undelivered_events_ =
+        std::span{events_}.first(1 + event_count).subspan(direct_watch_->has_input_() ? 0 : 1);
+    return;
+  }
   if (direct_watch_ != nullptr) {
     std::array descriptors{pollfd{descriptor_.get(), POLLIN},
                            pollfd{direct_watch_->descriptor_, POLLIN}};
@@ -70,7 +80,8 @@ Watch::~Watch() {
   }
 }
 
-bool Watch::poll_directly() {
+bool Watch::poll_directly(std::function<bool()> has_input) {
+  has_input_ = std::move(has_input);
   if (epoll_.direct_watch_ == nullptr) epoll_.direct_watch_ = this;
   return epoll_.direct_watch_ == this;
 }

@@ -17,10 +17,13 @@ class Watch;
 // An epoll instance, and the timers that its watches need.
 class Epoll {
  public:
+  static constexpr Duration kDescriptorPollInterval = 20us;
+
   Epoll();
 
-  // Waits up to `timeout` for events, which dispatch() then delivers.
-  void wait(Duration timeout);
+  // Waits up to `timeout` for events, which dispatch() then delivers. `recent_time` may be
+  // that of the previous iteration.
+  void wait(Duration timeout, TimePoint recent_time = BootClock::now());
   // Returns whether there was an event.
   bool dispatch();
 
@@ -40,6 +43,7 @@ class Epoll {
   std::array<epoll_event, kEventCountMax> events_{};
   std::span<epoll_event> undelivered_events_;
   Watch* direct_watch_ = nullptr;
+  TimePoint next_descriptor_poll_time_;
   TimerQueue timers_;
 };
 
@@ -60,7 +64,11 @@ class Watch {
   // Instead of set_events: reports EPOLLIN without a registration. A registered socket makes each
   // of its senders, and each of its own sends, take the locks of the epoll instance. Returns false
   // if another watch already does so.
-  bool poll_directly();
+  //
+  // If `has_input` is set, a loop that does not block calls it instead of the kernel, and asks for
+  // the events of the other descriptors only every Epoll::kDescriptorPollInterval while there are
+  // none.
+  bool poll_directly(std::function<bool()> has_input = nullptr);
 
  private:
   friend class Epoll;
@@ -68,6 +76,7 @@ class Watch {
   Epoll& epoll_;
   int descriptor_;
   Handler handler_;
+  std::function<bool()> has_input_;
   std::uint32_t events_ = 0;
 };
 

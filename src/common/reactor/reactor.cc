@@ -86,9 +86,9 @@ std::unique_ptr<Watch> Reactor::watch_descriptor(int descriptor, io::SocketObser
 bool Reactor::run_once(Duration max_wait) {
   bool has_worked = wait_for_events(max_wait);
   has_worked |= run_tasks();
-  const TimePoint now = BootClock::now();
-  has_worked |= run_pollers(now);
-  spin_policy_.record_iteration(now, has_worked);
+  iteration_time_ = BootClock::now();
+  has_worked |= run_pollers(iteration_time_);
+  spin_policy_.record_iteration(iteration_time_, has_worked);
   return has_worked;
 }
 
@@ -121,11 +121,11 @@ void Reactor::wake() {
 bool Reactor::wait_for_events(Duration max_wait) {
   const Duration wait_time = get_wait_time(max_wait);
   if (wait_time == Duration::zero()) {
-    epoll_.wait(wait_time);
+    epoll_.wait(wait_time, iteration_time_);
   } else {
     // A wake() before this exchange prevents the wait, and one after it writes to the eventfd.
     const bool is_woken = wake_state_.exchange(WakeState::kBlocked) == WakeState::kWoken;
-    epoll_.wait(is_woken ? Duration::zero() : wait_time);
+    epoll_.wait(is_woken ? Duration::zero() : wait_time, iteration_time_);
     // An exchange, not a store: it must acquire what the waker did before wake().
     wake_state_.exchange(WakeState::kRunning);
   }

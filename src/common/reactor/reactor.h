@@ -62,6 +62,8 @@ class Reactor final : public io::Network {
   [[nodiscard]] std::unique_ptr<Watch> watch_descriptor(int descriptor,
                                                         io::SocketObserver* observer = nullptr);
 
+  Epoll& get_epoll() { return epoll_; }
+
   // Runs one iteration and returns whether it found work. If the reactor is idle, it first blocks
   // until an event, a Poller's deadline or `max_wait`. A `max_wait` of zero never blocks.
   bool run_once(Duration max_wait);
@@ -96,6 +98,7 @@ class Reactor final : public io::Network {
   SpinPolicy spin_policy_;
   std::vector<io::Poller*> pollers_;  // A removed entry is null until the end of the iteration.
   bool has_removed_poller_ = false;
+  TimePoint iteration_time_;
 
   // Shared with other threads.
   enum class WakeState : std::uint8_t { kRunning, kBlocked, kWoken };

@@ -28,8 +28,7 @@ void DatagramPort::Route::send_to(const Endpoint& destination, wire::DatagramHea
   const MutableBytes packet =
       port_.socket_->start_packet(destination, sizeof header + payload.size());
   std::memcpy(packet.data(), &header, sizeof header);
-  // GCC 12's std::ranges::copy from a span of const bytes copies one byte at a time.
-  std::copy(payload.begin(), payload.end(), packet.begin() + sizeof header);
+  if (!payload.empty()) std::memcpy(&packet[sizeof header], payload.data(), payload.size());
   port_.socket_->queue_packet(packet.size());
   port_.socket_->flush_packets();
 }

@@ -81,6 +81,13 @@ void add_up_command(CLI::App& group) {
       .add_option("--polling", options->polling,
                   "auto spins if each core can have a CPU; block never spins (default: auto)")
       ->check(CLI::IsMember({"auto", "block"}));
+  command
+      .add_option("--network", options->network,
+                  "xdp runs the shards on AF_XDP, in network namespaces; needs root (default: udp)")
+      ->check(CLI::IsMember({"udp", "xdp"}));
+  add_integer_option(command, "--mtu", options->mtu_bytes, dev::kMtuBytesMin, dev::kMtuBytesMax,
+                     "Put the shards behind links with this MTU; needs root (default: loopback "
+                     "for udp, 9000 for xdp)");
   add_integer_option(command, "--controllers", options->controller_count, 1,
                      dev::kControllerCountMax, "Controllers, and etcd members (default: 1)");
   add_seconds_option(command, "--repair-delay", options->repair_delay,

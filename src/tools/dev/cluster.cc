@@ -15,6 +15,7 @@
 #include "tools/dev/layout.h"
 #include "tools/dev/ports.h"
 #include "tools/dev/process.h"
+#include "tools/dev/virtual_network.h"
 
 namespace keel::dev {
 namespace {
@@ -77,6 +78,8 @@ Cluster Cluster::start_cluster(const fs::path& directory, const Options& options
   Settings settings =
       state == ClusterState::kNew ? Settings{} : load_layout(absolute_directory).settings;
   apply_options(options, state, settings);
+  // Killed processes leave their network behind, and its settings may change now.
+  if (state == ClusterState::kStopped) delete_virtual_network(load_layout(absolute_directory));
   std::optional<PortReservation> ports;
   if (state == ClusterState::kNew) {
     const Layout draft{absolute_directory, settings};
@@ -131,6 +134,7 @@ void Cluster::stop_cluster() const {
   const auto lock = lock_directory(directory_);
   const Layout layout = load_layout(directory_);
   stop_all_services(layout);
+  delete_virtual_network(layout);
   save_ram_stores(layout);
   delete_temporary_directories(layout);
 }
@@ -139,6 +143,7 @@ void Cluster::delete_cluster() const {
   const auto lock = lock_directory(directory_);
   const Layout layout = load_layout(directory_);
   std::ranges::for_each(layout.services, kill_service);
+  delete_virtual_network(layout);
   delete_temporary_directories(layout);
   for (const fs::path& entry : layout.list_entries()) fs::remove_all(entry);
 }

@@ -91,6 +91,11 @@ std::string format_node_config(const Layout& layout, const Service& node) {
     toml::table shard{{"path", (store_directory / fmt::format("shard-{}.store", index)).string()},
                       {"listen", format_listen_address(node.ports[index])}};
     if (!node.polling_cpus.empty()) shard.insert("cpu", node.polling_cpus[index]);
+    if (!node.links.empty()) {
+      const ShardLink& link = node.links[index];
+      shard.insert_or_assign("listen", fmt::format("{}:{}", link.address, node.ports[index]));
+      shard.insert("network_namespace", link.get_namespace_path().string());
+    }
     shards.push_back(std::move(shard));
   }
   return format_toml(
@@ -100,6 +105,7 @@ std::string format_node_config(const Layout& layout, const Service& node) {
                   {"ca_file", format_credential_path(setup::kAuthorityFileName)},
                   {"token_file", setup::kNodeTokenFileName},
                   {"media", layout.settings.media},
+                  {"network", layout.settings.network},
                   {"device_profile", layout.settings.device_profile},
                   {"capacity_iops_min", layout.settings.capacity_iops_min},
                   {"disk_shard_count", layout.count_shards()},

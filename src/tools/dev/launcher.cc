@@ -16,6 +16,7 @@
 #include "tools/dev/directories.h"
 #include "tools/dev/ports.h"
 #include "tools/dev/process.h"
+#include "tools/dev/virtual_network.h"
 #include "tools/setup/credentials.h"
 
 namespace keel::dev {
@@ -72,6 +73,7 @@ class Launcher {
       if (Process::find(service.get_pid_file())) continue;
       check_ports_are_free(service);
       prepare_directories(layout_, service);
+      create_virtual_network(layout_, service);
       spawned_.emplace_back(service, Process::spawn(make_command(service)));
       spawned_.back().second.save_pid_file(service.get_pid_file());
     }

@@ -57,6 +57,22 @@ Layout::Layout(std::filesystem::path absolute_directory, Settings cluster_settin
                 node.polling_cpus);
   }
   add_service(Role::kAgent, "agent", 1, plan.agent_cpus);
+
+  unsigned shard_number = 0;
+  for (Service& service : services) {
+    if (service.role != Role::kNode || !settings.has_virtual_network()) continue;
+    for (; service.links.size() < service.ports.size(); ++shard_number) {
+      service.links.push_back({fmt::format("keel-dev-{}-{}", settings.cluster_id, shard_number),
+                               fmt::format("{}-{}", get_bridge_name(), shard_number),
+                               format_address(2 + shard_number)});
+    }
+  }
+}
+
+// No two running clusters have the same block of ports, so its index selects the subnet.
+std::string Layout::format_address(unsigned host_number) const {
+  const unsigned offset = settings.base_port / kBlockPortCount * 1024 + host_number;
+  return fmt::format("127.{}.{}.{}", 128 + (offset >> 16), offset >> 8 & 255, offset & 255);
 }
 
 const Service& Layout::find_service(std::string_view name) const {

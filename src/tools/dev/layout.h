@@ -18,6 +18,15 @@ inline constexpr std::string_view kCredentialsDirectoryName = "credentials";
 // The roles are in the order in which they start.
 enum class Role { kEtcd, kController, kNode, kAgent };
 
+// A shard's part of the virtual network.
+struct ShardLink {
+  std::string namespace_name;
+  std::string bridge_port;  // The interface that is the peer of the shard's veth.
+  std::string address;
+
+  std::filesystem::path get_namespace_path() const { return "/run/netns/" + namespace_name; }
+};
+
 // One process of a cluster, whether or not it runs.
 struct Service {
   Role role = Role::kEtcd;
@@ -29,6 +38,7 @@ struct Service {
   std::optional<std::uint16_t> metrics_port;  // etcd has its metrics at its client port.
   std::vector<unsigned> cpus;
   std::vector<unsigned> polling_cpus;  // A subset of `cpus`. Empty if it blocks when idle.
+  std::vector<ShardLink> links{};      // With a virtual network, one for each shard of a node.
 
   std::filesystem::path get_config_file() const {
     return directory / (role == Role::kEtcd ? "config.json" : "config.toml");
@@ -62,6 +72,12 @@ struct Layout {
   // The agent's directory, unless that path is too long for Unix sockets.
   std::filesystem::path get_socket_directory() const;
   std::filesystem::path get_agent_socket() const { return get_socket_directory() / "agent.sock"; }
+
+  // The virtual network's addresses are in 127.128.0.0/9, so they conflict with no real network,
+  // and a client that outlives the cluster sends nothing to one. The bridge has host_number 1.
+  std::string format_address(unsigned host_number) const;
+  std::string get_subnet() const { return format_address(0) + "/22"; }
+  std::string get_bridge_name() const { return "keel" + settings.cluster_id.substr(0, 7); }
 
   std::filesystem::path directory;
   Settings settings;

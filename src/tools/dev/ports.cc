@@ -14,7 +14,6 @@
 namespace keel::dev {
 namespace {
 
-constexpr unsigned kBlockPortCount = 32;
 constexpr unsigned kUsablePortCount = kBlockPortCount - 1;
 constexpr unsigned kPortMin = 10'240;
 constexpr unsigned kPortEnd = 65'536;

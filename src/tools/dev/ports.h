@@ -7,6 +7,8 @@
 
 namespace keel::dev {
 
+inline constexpr unsigned kBlockPortCount = 32;
+
 // Free loopback ports outside the kernel's ephemeral range, where no outgoing connection can take
 // the port of a stopped process.
 //

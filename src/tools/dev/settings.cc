@@ -45,6 +45,10 @@ void check_cpus_exist(const std::vector<unsigned>& cpus) {
                           config::format_cpu_list(reactor::get_allowed_cpus())));
 }
 
+unsigned get_shard_count_max(const Settings& settings) {
+  return settings.has_virtual_network() ? kVirtualNetworkShardCountMax : kShardCountMax;
+}
+
 }  // namespace
 
 void apply_options(const Options& options, ClusterState state, Settings& settings) {
@@ -62,11 +66,6 @@ void apply_options(const Options& options, ClusterState state, Settings& setting
   apply_option("--controllers", options.controller_count, settings.controller_count, fixed);
   apply_option("--media", options.media, settings.media, fixed);
   apply_option("--qos-algorithm", options.qos_algorithm, settings.qos_algorithm, fixed);
-  if (settings.node_count * settings.cores_per_node > kShardCountMax) {
-    throw Error(StatusCode::kInvalidArgument,
-                fmt::format("--nodes {} times --cores-per-node {} exceeds the limit of {} shards",
-                            settings.node_count, settings.cores_per_node, kShardCountMax));
-  }
 
   const std::string_view in_use = state == ClusterState::kRunning
                                       ? "the running cluster; omit it, or run `keel dev down` first"
@@ -78,6 +77,17 @@ void apply_options(const Options& options, ClusterState state, Settings& setting
   apply_option("--repair-delay", options.repair_delay, settings.repair_delay, in_use);
   apply_option("--capacity-iops-min", options.capacity_iops_min, settings.capacity_iops_min,
                in_use);
+  // A change of the network returns to its default MTU.
+  if (options.network && *options.network != settings.network) settings.mtu_bytes = 0;
+  apply_option("--network", options.network, settings.network, in_use);
+  apply_option("--mtu", options.mtu_bytes, settings.mtu_bytes, in_use);
+  if ((settings.node_count + settings.added_nodes.size()) * settings.cores_per_node >
+      get_shard_count_max(settings)) {
+    throw Error(
+        StatusCode::kInvalidArgument,
+        fmt::format("--nodes {} times --cores-per-node {} exceeds the limit of {} shards",
+                    settings.node_count, settings.cores_per_node, get_shard_count_max(settings)));
+  }
   if (settings.repair_delay < kRepairDelayMin) {
     throw Error(StatusCode::kInvalidArgument,
                 fmt::format("--repair-delay must be at least {} s", kRepairDelayMin / 1s));
@@ -94,10 +104,11 @@ void apply_options(const Options& options, ClusterState state, Settings& setting
 
 void add_node(const AddedNode& node, Settings& settings) {
   const std::size_t node_count = settings.node_count + settings.added_nodes.size() + 1;
-  if (node_count > kNodeCountMax || node_count * settings.cores_per_node > kShardCountMax) {
+  if (node_count > kNodeCountMax ||
+      node_count * settings.cores_per_node > get_shard_count_max(settings)) {
     throw Error(StatusCode::kInvalidArgument,
                 fmt::format("a development cluster has at most {} nodes and {} shards",
-                            kNodeCountMax, kShardCountMax));
+                            kNodeCountMax, get_shard_count_max(settings)));
   }
   if (!node.polling_cpus.empty()) {
     if (node.polling_cpus.size() != settings.cores_per_node) {
@@ -132,6 +143,8 @@ Settings load_settings(const std::filesystem::path& path) {
   settings.polling = table.get_string("polling");
   settings.repair_delay = table.get_duration("repair_delay");
   settings.capacity_iops_min = table.get_integer("capacity_iops_min", 0, kCapacityIopsMax);
+  settings.network = table.get_string("network", settings.network);
+  settings.mtu_bytes = table.get_integer("mtu", 0, kMtuBytesMax, 0);
   for (const config::Table& node : table.get_tables("added_nodes")) {
     settings.added_nodes.push_back(
         {static_cast<std::uint16_t>(node.get_integer("base_port", 1, UINT16_MAX)),
@@ -154,6 +167,8 @@ void save_settings(const Settings& settings, const std::filesystem::path& path) 
                     {"has_explicit_cpus", settings.has_explicit_cpus},
                     {"agent_cores", settings.agent_core_count},
                     {"polling", settings.polling},
+                    {"network", settings.network},
+                    {"mtu", settings.mtu_bytes},
                     {"capacity_iops_min", settings.capacity_iops_min},
                     {"repair_delay", config::format_duration(settings.repair_delay)}};
   for (const AddedNode& node : settings.added_nodes) {

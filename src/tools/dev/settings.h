@@ -14,6 +14,9 @@ inline constexpr unsigned kNodeCountMin = 3;
 inline constexpr unsigned kNodeCountMax = 1000;
 inline constexpr unsigned kCoreCountMax = 256;  // This limit applies to each node and to the agent.
 inline constexpr unsigned kShardCountMax = 4096;
+inline constexpr unsigned kVirtualNetworkShardCountMax = 1000;  // A bridge has at most 1,023 ports.
+inline constexpr unsigned kMtuBytesMin = 1280;
+inline constexpr unsigned kMtuBytesMax = 9000;
 inline constexpr unsigned kControllerCountMax = 7;
 inline constexpr unsigned kCapacityIopsMax = 10'000'000;  // This limit applies to each shard.
 inline constexpr Duration kRepairDelayMin = 2s;           // Two heartbeat intervals.
@@ -32,6 +35,8 @@ struct Options {
   std::optional<std::string> polling;
   std::optional<Duration> repair_delay;
   std::optional<unsigned> capacity_iops_min;
+  std::optional<std::string> network;
+  std::optional<unsigned> mtu_bytes;
 };
 
 // A node from `keel dev add-node`.
@@ -42,6 +47,9 @@ struct AddedNode {
 
 // What a cluster remembers between commands.
 struct Settings {
+  // See virtual_network.h. Without one, the shards are on the loopback interface.
+  bool has_virtual_network() const { return network == "xdp" || mtu_bytes != 0; }
+
   // These settings never change.
   std::string cluster_id;  // Random. It names the cluster's directories in /dev/shm and /tmp.
   std::uint16_t base_port = 0;
@@ -61,6 +69,8 @@ struct Settings {
   Duration repair_delay = 10min;
   // See NodeConfig::capacity_iops_min. The default admits a performance volume on any disk.
   unsigned capacity_iops_min = 5000;
+  std::string network = "udp";  // Or "xdp".
+  unsigned mtu_bytes = 0;       // Zero if --mtu was not given.
 
   std::vector<AddedNode> added_nodes;  // The numbers of these nodes start at node_count.
 };

@@ -1,0 +1,1 @@
+keel_add_fuzzer(xdp_frame keel_xdp)

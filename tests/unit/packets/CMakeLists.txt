@@ -1,0 +1,1 @@
+keel_add_test(packets keel_xdp keel_simulation_world)

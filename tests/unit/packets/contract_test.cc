@@ -1,0 +1,134 @@
+// What io::PacketPort promises, checked on each of its implementations.
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "unit/packets/port_pair.h"
+
+namespace keel::test {
+namespace {
+
+enum class BackEnd { kSimulator, kUdp, kXdp, kSpinningXdp };
+
+struct Configuration {
+  BackEnd back_end;
+  std::size_t mtu_bytes;
+  bool is_ipv6 = false;
+};
+
+std::ostream& operator<<(std::ostream& stream, const Configuration& configuration) {
+  constexpr std::array kNames{"Simulator", "Udp", "Xdp", "SpinningXdp"};
+  return stream << kNames[static_cast<int>(configuration.back_end)]
+                << (configuration.is_ipv6 ? "Ipv6" : "Ipv4") << "Mtu" << configuration.mtu_bytes;
+}
+
+class PacketPortTest : public testing::TestWithParam<Configuration> {
+ protected:
+  void SetUp() override {
+    if (GetParam().back_end != BackEnd::kSimulator && !VethLink::is_permitted())
+      GTEST_SKIP() << "network namespaces need root";
+  }
+
+  void open_ports(io::Fragmentation fragmentation = io::Fragmentation::kForbidden) {
+    const auto [back_end, mtu_bytes, is_ipv6] = GetParam();
+    if (back_end == BackEnd::kSimulator) {
+      pair = std::make_unique<SimulatedPortPair>(mtu_bytes, fragmentation);
+    } else {
+      pair = std::make_unique<VethPortPair>(VethOptions{back_end != BackEnd::kUdp, mtu_bytes,
+                                                        is_ipv6, fragmentation,
+                                                        back_end == BackEnd::kSpinningXdp});
+    }
+    expect_round_trip({1});  // Resolves the MAC addresses.
+  }
+
+  // The client sends packets of `sizes`, and the server then sends them back.
+  void expect_round_trip(const std::vector<std::size_t>& sizes) {
+    std::vector<Payload> payloads;
+    payloads.reserve(sizes.size());
+    for (const std::size_t size_bytes : sizes) payloads.push_back(make_payload(size_bytes, ++seed));
+    std::vector<Payload> expected = payloads;
+    std::ranges::sort(expected);
+    pair->get_client().send_payloads(pair->server_endpoint, payloads);
+    ASSERT_TRUE(pair->receive_payloads(pair->get_server(), sizes.size()) == expected)
+        << "requests of sizes " << testing::PrintToString(sizes);
+    ASSERT_EQ(pair->get_server().last_source, pair->client_endpoint);
+    pair->get_server().send_payloads(pair->client_endpoint, payloads);
+    ASSERT_TRUE(pair->receive_payloads(pair->get_client(), sizes.size()) == expected)
+        << "replies of sizes " << testing::PrintToString(sizes);
+    ASSERT_EQ(pair->get_client().last_source, pair->server_endpoint);
+  }
+
+  const std::size_t bytes_max =
+      std::min(GetParam().mtu_bytes - (GetParam().is_ipv6 ? 48 : 28), std::size_t{8952});
+  std::unique_ptr<PortPair> pair;
+  std::uint64_t seed = 0;
+};
+
+TEST_P(PacketPortTest, ReportsTheLargestPacketThatFitsTheMtu) {
+  open_ports();
+  EXPECT_EQ(pair->get_client().get_port().get_packet_bytes_max(pair->server_endpoint), bytes_max);
+  EXPECT_EQ(pair->get_server().get_port().get_packet_bytes_max(pair->client_endpoint), bytes_max);
+}
+
+// AF_XDP wraps around its memory several times, with frames of one, two and three chunks.
+TEST_P(PacketPortTest, CarriesPacketsOfEverySize) {
+  open_ports();
+  for (std::size_t size_bytes = 1; size_bytes <= bytes_max; ++size_bytes)
+    ASSERT_NO_FATAL_FAILURE(expect_round_trip({size_bytes}));
+}
+
+TEST_P(PacketPortTest, KeepsTheBoundariesOfPacketsInABatch) {
+  open_ports();
+  expect_round_trip({bytes_max, bytes_max, bytes_max, 100, bytes_max, 100, 100, 7, 100, 101});
+  expect_round_trip(std::vector<std::size_t>(150, 20));  // More than GSO takes in one message.
+  expect_round_trip(std::vector<std::size_t>(10, bytes_max));
+  std::vector<std::size_t> ascending_sizes(100);
+  std::iota(ascending_sizes.begin(), ascending_sizes.end(), 1);
+  expect_round_trip(ascending_sizes);
+}
+
+TEST_P(PacketPortTest, SendsNothingForABufferThatIsNotQueued) {
+  open_ports();
+  for (Peer* peer : {&pair->get_client(), &pair->get_server()}) {
+    const bool is_client = peer == &pair->get_client();
+    peer->get_port().start_packet(is_client ? pair->server_endpoint : pair->client_endpoint, 50);
+    peer->get_port().flush_packets();
+  }
+  expect_round_trip({10});
+}
+
+TEST_P(PacketPortTest, LosesOnlyThePacketThatExceedsTheMtu) {
+  if (bytes_max == io::PacketPort::kPacketBytesMax) GTEST_SKIP() << "every packet fits";
+  open_ports();
+  const Payload small = make_payload(10, 1);
+  const std::vector<Payload> payloads{small, make_payload(bytes_max + 1, 2), small};
+  pair->get_client().send_payloads(pair->server_endpoint, payloads);
+  EXPECT_EQ(pair->receive_payloads(pair->get_server(), 2), (std::vector{small, small}));
+  pair->get_server().send_payloads(pair->client_endpoint, payloads);
+  EXPECT_EQ(pair->receive_payloads(pair->get_client(), 2), (std::vector{small, small}));
+  expect_round_trip({20});
+}
+
+TEST_P(PacketPortTest, CarriesAnySizeIfFragmentsAreAllowed) {
+  open_ports(io::Fragmentation::kAllowed);
+  expect_round_trip({io::PacketPort::kPacketBytesMax, 10, 4224, 4224, bytes_max});
+  expect_round_trip({10});
+  const Payload large = make_payload(io::PacketPort::kPacketBytesMax, 0);
+  pair->get_server().send_payloads(pair->client_endpoint, {large});
+  EXPECT_EQ(pair->receive_payloads(pair->get_client(), 1), std::vector<Payload>{large});
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    BackEnds, PacketPortTest,
+    testing::Values(Configuration{BackEnd::kSimulator, 1500},
+                    Configuration{BackEnd::kSimulator, 9000}, Configuration{BackEnd::kUdp, 1500},
+                    Configuration{BackEnd::kUdp, 9000}, Configuration{BackEnd::kUdp, 1500, true},
+                    Configuration{BackEnd::kXdp, 1500}, Configuration{BackEnd::kXdp, 9000},
+                    Configuration{BackEnd::kXdp, 1500, true},
+                    Configuration{BackEnd::kXdp, 9000, true},
+                    Configuration{BackEnd::kSpinningXdp, 1500}),
+    testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace keel::test
