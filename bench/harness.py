@@ -18,6 +18,8 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
+from cases.nic_cores import start_nic_threads
+
 Json = dict[str, Any]
 
 BENCH_DIRECTORY = Path(__file__).resolve().parent
@@ -37,6 +39,7 @@ class CpuPlan:
     cluster: list[int]  # `keel dev up` pins the nodes and its agent to the last of these.
     aggressor_agent: list[int]
     workers: list[int]
+    nics: Sequence[int] = ()  # See cases/nic_cores.py.
 
     @property
     def control(self) -> list[int]:
@@ -105,6 +108,26 @@ def add_capacity_option(parser: argparse.ArgumentParser) -> None:
                              f"setting capacity_iops_min = {SCENARIO_CAPACITY_IOPS}")
 
 
+def add_network_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--network", choices=["udp", "xdp"], default="udp",
+                        help="the shards' packet port; xdp needs root")
+    parser.add_argument("--mtu", type=int,
+                        help="put the shards behind veths with this MTU; 9000 by default for xdp")
+    parser.add_argument("--nic-cores", action="store_true",
+                        help="with veths: one more CPU for each shard delivers its packets, as a "
+                             "NIC would; needs ethtool and Linux 6.19")
+
+
+def get_network_options(arguments: argparse.Namespace) -> list[str]:
+    """Returns the options of `keel dev up` for those of add_network_options."""
+    options = ["--network=xdp"] if arguments.network == "xdp" else []
+    if arguments.mtu is not None:
+        options.append(f"--mtu={arguments.mtu}")
+    if arguments.nic_cores and not options:
+        sys.exit("--nic-cores needs --network xdp or --mtu")
+    return options
+
+
 def parse_arguments(parser: argparse.ArgumentParser) -> argparse.Namespace:
     """Adds the options that every benchmark has to `parser`, and parses the command line."""
     parser.add_argument("--cpus", type=parse_cpu_list, default=sorted(os.sched_getaffinity(0)),
@@ -120,8 +143,14 @@ def parse_arguments(parser: argparse.ArgumentParser) -> argparse.Namespace:
 
 
 def plan_cpus(cpus: list[int], node_count: int, worker_count: int, agent_core_count: int = 1,
-              aggressor_agent_core_count: int = 0) -> CpuPlan:
+              aggressor_agent_core_count: int = 0, has_nic_cores: bool = False) -> CpuPlan:
     """A cluster always has an agent, which the native API leaves idle."""
+    if has_nic_cores:
+        if len(cpus) <= node_count:
+            sys.exit(f"--nic-cores needs more than {node_count} CPUs; got {len(cpus)}")
+        cpu_plan = plan_cpus(cpus[:-node_count], node_count, worker_count, agent_core_count,
+                             aggressor_agent_core_count)
+        return dataclasses.replace(cpu_plan, nics=cpus[-node_count:])
     client_count = worker_count + aggressor_agent_core_count
     required_count = 1 + node_count + agent_core_count + client_count
     if len(cpus) < required_count:
@@ -194,6 +223,7 @@ def run_cluster(keel: Path, cpu_plan: CpuPlan, *, media: str = "ram", profile: s
                 stdout=subprocess.DEVNULL, check=True)
             if node_settings:
                 apply_node_settings(keel, Path(directory), node_settings)
+            start_nic_threads(Path(directory), cpu_plan.nics)
             yield Path(directory)
         finally:
             subprocess.run([keel, "dev", "down", "--delete", "--directory", directory],

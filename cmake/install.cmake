@@ -35,6 +35,7 @@ foreach(daemon agent controller etcd node)
   install(FILES ${unit} DESTINATION lib/systemd/system)
 endforeach()
 install(FILES packaging/systemd/keel.target DESTINATION lib/systemd/system)
+install(FILES packaging/systemd/xdp.conf DESTINATION ${CMAKE_INSTALL_DATADIR}/keel)
 install(FILES packaging/sysusers.conf RENAME keel.conf DESTINATION lib/sysusers.d)
 install(FILES packaging/sysctl.conf RENAME 10-keel.conf DESTINATION lib/sysctl.d)
 

@@ -50,10 +50,12 @@ int prewrite_range(int descriptor, std::uint64_t offset_bytes, std::uint64_t len
 
 class Ring : public io_uring {
  public:
-  // The reactor enters the kernel in each iteration, so completions need no interrupt of its CPU.
+  // Completions do not interrupt the reactor's CPU. They are posted at its next system call, which
+  // io_uring_peek_cqe makes when it sees the flag that TASKRUN_FLAG enables.
   explicit Ring(std::span<const unsigned> worker_cpus) {
     const std::scoped_lock lock(get_mapping_mutex());
-    const int result = io_uring_queue_init(kRingEntryCount, this, IORING_SETUP_COOP_TASKRUN);
+    const int result = io_uring_queue_init(kRingEntryCount, this,
+                                           IORING_SETUP_COOP_TASKRUN | IORING_SETUP_TASKRUN_FLAG);
     if (result < 0) {
       reactor::throw_system_error("create", "an io_uring (it needs Linux 5.19 or later)", -result);
     }

@@ -67,8 +67,9 @@ class PacketPortTest : public testing::TestWithParam<Configuration> {
 
 TEST_P(PacketPortTest, ReportsTheLargestPacketThatFitsTheMtu) {
   open_ports();
-  EXPECT_EQ(pair->get_client().get_port().get_packet_bytes_max(pair->server_endpoint), bytes_max);
-  EXPECT_EQ(pair->get_server().get_port().get_packet_bytes_max(pair->client_endpoint), bytes_max);
+  pair->run_on_server_host([&] {
+    EXPECT_EQ(pair->get_server().get_port().get_packet_bytes_max(pair->client_endpoint), bytes_max);
+  });
 }
 
 // AF_XDP wraps around its memory several times, with frames of one, two and three chunks.

@@ -75,6 +75,7 @@ class PortPair {
 
   virtual Peer& get_server() = 0;
   virtual Peer& get_client() = 0;
+  virtual void run_on_server_host(const std::function<void()>& function) { function(); }
 
   Endpoint server_endpoint;
   Endpoint client_endpoint;
@@ -146,6 +147,10 @@ class VethPortPair final : public PortPair {
 
   Peer& get_server() override { return *server_; }
   Peer& get_client() override { return *client_; }
+
+  void run_on_server_host(const std::function<void()>& function) override {
+    link.server.run_function(function);
+  }
 
   std::unique_ptr<io::PacketPort> open_kernel_port(const Host& host, const Endpoint& endpoint) {
     return host.run_function(
