@@ -56,7 +56,7 @@ class ScratchShard {
                        .lease_epoch = LeaseEpoch{1},
                        .stripe_count = 1,
                        .volume_block_count = kVolumeChunkCount * kChunkBlockCount}};
-    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+    for (const std::uint32_t slot : kTwoCopies.get_members()) {
       grant.capability.members[slot] = {generate_random<MemberId>(), store_->get_store_id()};
       grant.endpoints[slot] = endpoint_;
     }

@@ -67,17 +67,17 @@ KEEL_JSON_FIELDS(ClusterActivity, active_volume_count, iops, bytes_per_second, v
 KEEL_JSON_FIELDS(wire::MemberLocation, member_id, store_id);
 KEEL_JSON_FIELDS(wire::Capability, volume_id, issued_revision, lease_epoch, stripe_index,
                  stripe_count, replaced_slot, volume_block_count, qos, members, origin,
-                 is_read_only, ancestors);
+                 is_read_only, copy_count, ancestors);
 KEEL_JSON_FIELDS(wire::StripeGrant, capability, signature, endpoints, membership_version,
                  needs_inspection, volume_size_bytes, avoided_slot, p99_budget_us, last_snapshot_id,
                  is_snapshot_pending, member_progress, member_signatures, attach_epoch,
                  is_handover_requested, is_progress_complete, abandoned_members, first_generations,
-                 given_up_slot_mask, standby);
+                 given_up_slots, standby);
 KEEL_JSON_FIELDS(wire::Lease, volume_id, lease_epoch, size_bytes, volume_key, is_takeover, stripes,
                  holder, volume_name, tenant, base_snapshots, is_standby, lineage_id);
 KEEL_JSON_FIELDS(LeaseDigest, digest);
 KEEL_JSON_FIELDS(wire::StripeReport, is_clean, is_available, lost_member_ids,
-                 swap_membership_version, excluded_slot, snapshot, member_progress, awaited_member,
+                 swap_membership_version, excluded_slots, snapshot, member_progress, awaited_member,
                  full_member_id, is_isolated, needs_replica_renewal);
 KEEL_JSON_FIELDS(wire::Suspension, holder, is_standby, has_requests);
 KEEL_JSON_FIELDS(wire::LeaseReport, volume_id, lease_epoch, report_number, is_releasable, stripes,

@@ -16,6 +16,7 @@
 
 #include "common/base/endpoint.h"
 #include "common/base/ids.h"
+#include "common/model/quorum.h"
 #include "control_plane/api/json.h"
 #include "control_plane/api/json_arena.h"
 #include "control_plane/api/json_schema.h"
@@ -99,7 +100,9 @@ concept NamedEnumeration = requires {
 template <typename T>
 concept Optional = std::same_as<T, std::optional<typename T::value_type>>;
 template <typename T>
-concept Vector = std::same_as<T, std::vector<typename T::value_type>>;
+concept Vector = !std::same_as<T, std::string> && requires(T value) {
+  value.resize(0);
+};
 template <typename T>
 concept Array = std::same_as<T, std::array<typename T::value_type, std::tuple_size<T>::value>>;
 template <typename T>
@@ -121,6 +124,8 @@ JsonArena::Value write_value(const T& value) {
     return JsonEnumerators<T>::kNames.at(to_integer(value));
   } else if constexpr (std::is_enum_v<T>) {
     return to_integer(value);
+  } else if constexpr (std::same_as<T, SlotSet>) {
+    return value.get_mask();
   } else if constexpr (std::same_as<T, Endpoint>) {
     return value == Endpoint{} ? std::string{} : keel::to_string(value);
   } else if constexpr (ByteArray<T>) {
@@ -212,6 +217,8 @@ void read_value(const auto& json, const JsonPath& path, T& value) {
   } else if constexpr (std::is_enum_v<T>) {
     using Integer = std::underlying_type_t<T>;
     value = static_cast<T>(read_integer(json, path, std::numeric_limits<Integer>::max()));
+  } else if constexpr (std::same_as<T, SlotSet>) {
+    value = SlotSet::from_mask(read_integer(json, path, UINT8_MAX));
   } else if constexpr (std::same_as<T, Endpoint>) {
     value = read_endpoint(read_string(json, path), path);
   } else if constexpr (Optional<T>) {
@@ -255,6 +262,8 @@ Json describe_json(Json& schemas) {
     return describe_enumeration(JsonEnumerators<T>::kNames);
   } else if constexpr (std::is_enum_v<T>) {
     return describe_json<std::underlying_type_t<T>>(schemas);
+  } else if constexpr (std::same_as<T, SlotSet>) {
+    return describe_json<std::uint8_t>(schemas);
   } else if constexpr (Optional<T>) {
     return describe_json<typename T::value_type>(schemas);
   } else if constexpr (Vector<T> || Array<T>) {

@@ -30,7 +30,8 @@ bool BlockRepair::advance_round() {
       (!has_only_hung_media(get_target()) || now >= hung_target_deadline_)) {
     end_attempt(false);
   }
-  while (pending_request_id_ == 0 && attempt_index_ < kAttemptCount) start_attempt();
+  while (pending_request_id_ == 0 && attempt_index_ < get_member_count() * get_member_count())
+    start_attempt();
   if (pending_request_id_ != 0) {
     if (!get_target().is_reachable()) group_.schedule_step(hung_target_deadline_);
     return false;
@@ -77,14 +78,16 @@ wire::PullRequest BlockRepair::make_pull_request(const MemberLink& target,
 
 bool BlockRepair::is_waiting_for_origin() const {
   const wire::Capability& capability = group_.get_grant().capability;
-  if (capability.is_read_only == 0 || group_.get_pair().is_clean()) return false;
-  const MemberLink& link = group_.get_link(group_.get_pair().excluded_slot);
-  return !is_permanently_unavailable(link) &&
-         link.get_known_settled_through() < capability.origin.sequence;
+  const auto lacks_origin = [&](const MemberLink& link) {
+    return !is_permanently_unavailable(link) &&
+           link.get_known_settled_through() < capability.origin.sequence;
+  };
+  return capability.is_read_only != 0 &&
+         !group_.filter_slots(group_.get_quorum().get_excluded_replicas(), lacks_origin).empty();
 }
 
 bool BlockRepair::has_corrupt_member() const {
-  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+  for (const std::uint32_t slot : group_.get_layout().get_members()) {
     const MemberLink& link = group_.get_link(slot);
     if (link.has_corrupt_blocks && !is_permanently_unavailable(link)) return true;
   }
@@ -93,7 +96,7 @@ bool BlockRepair::has_corrupt_member() const {
 
 // A refusal proves nothing, because another store may be at the member's former endpoint.
 bool BlockRepair::is_permanently_unavailable(const MemberLink& link) const {
-  const bool is_given_up = (group_.get_grant().given_up_slot_mask >> link.slot & 1) != 0;
+  const bool is_given_up = group_.get_grant().given_up_slots.contains(link.slot);
   return link.is_lost || (is_given_up && !link.is_reachable());
 }
 
@@ -101,13 +104,13 @@ void BlockRepair::start_attempt() {
   // The candidate may have been swapped in, and may then have the only good copy.
   is_exhaustive_ &= !group_.is_swap_requested();
   MemberLink& target = get_target();
-  if (attempt_index_ % wire::kMemberCount == 0) has_target_replied_ = false;
+  if (attempt_index_ % get_member_count() == 0) has_target_replied_ = false;
   // The report of hung media outlasts the previous attempt's reads.
   const bool is_target_usable =
       target.is_reachable() || (has_target_replied_ && has_only_hung_media(target));
-  // The witness comes first, because it shows which copies of a stale replica are current.
+  // The witnesses come first, because they show which copies of a stale replica are current.
   const MemberLink& source =
-      group_.get_link(wire::kWitnessSlot - attempt_index_ % wire::kMemberCount);
+      group_.get_link(get_member_count() - 1 - attempt_index_ % get_member_count());
   if (&source == &target || !target.has_corrupt_blocks || is_permanently_unavailable(target) ||
       is_permanently_unavailable(source)) {
     ++attempt_index_;

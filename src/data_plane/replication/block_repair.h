@@ -27,7 +27,7 @@ class BlockRepair {
   // Whether a round has started after `round` and has asked every member that still exists. A
   // block that is still corrupt then is lost.
   bool is_exhausted(RoundNumber round) const { return last_exhaustive_round_ > to_integer(round); }
-  // Whether the stripe is read-only, and its excluded replica has yet to receive the snapshot. Such
+  // Whether the stripe is read-only, and an excluded replica has yet to receive the snapshot. Such
   // a replica answers a repair with no block, although its parent may have an intact copy.
   bool is_waiting_for_origin() const;
 
@@ -35,18 +35,17 @@ class BlockRepair {
   wire::PullRequest make_pull_request(const MemberLink& target, std::uint32_t source_slot) const;
 
  private:
-  static constexpr std::uint32_t kAttemptCount = wire::kMemberCount * wire::kMemberCount;
-
+  std::uint32_t get_member_count() const { return group_.get_layout().get_member_count(); }
   bool has_corrupt_member() const;
   bool is_permanently_unavailable(const MemberLink& link) const;
-  MemberLink& get_target() const { return group_.get_link(attempt_index_ / wire::kMemberCount); }
+  MemberLink& get_target() const { return group_.get_link(attempt_index_ / get_member_count()); }
   void start_attempt();
   void end_attempt(bool has_asked_source);
 
   StripeGroup& group_;
   bool is_running_ = false;
   bool is_exhaustive_ = false;
-  std::uint32_t attempt_index_ = 0;  // Each target has kMemberCount consecutive attempts.
+  std::uint32_t attempt_index_ = 0;  // Each target has one attempt for each member.
   bool has_target_replied_ = false;  // To an attempt of this round.
   std::uint64_t pending_request_id_ = 0;
   TimePoint hung_target_deadline_;  // Of the pending attempt.

@@ -9,8 +9,8 @@
 
 namespace keel::replication {
 
-// A bypass briefly replaces a stalled replica with the witness. The holder keeps the writes that
-// the replica misses, so it returns without a sync. If the other replica stalls meanwhile, the same
+// A bypass briefly replaces a stalled replica with a witness. The holder keeps the writes that
+// the replica misses, so it returns without a sync. If another replica stalls meanwhile, the same
 // writes serve for it. See journal/late-replicas.md.
 class Bypass {
  public:
@@ -26,23 +26,26 @@ class Bypass {
   bool is_active() const { return missed_writes_ != nullptr; }
   // Returns null unless the member in `slot` is a replica that needs a replay.
   std::shared_ptr<const MissedWrites> find_missed_writes(std::uint32_t slot) const {
-    return slot < wire::kWitnessSlot && !group_.get_link(slot).is_current ? missed_writes_
-                                                                          : nullptr;
+    return group_.get_layout().is_replica(slot) && !group_.get_link(slot).is_current
+               ? missed_writes_
+               : nullptr;
   }
   std::uint64_t get_start_count() const { return start_count_; }
 
-  // Returns the slot of a replica that is kStalled or kSilent, if the pair is clean and the other
+  // Returns the slot of a replica that is kStalled or kSilent, if the quorum is clean and the other
   // members can take its writes.
   std::optional<std::uint32_t> find_stalled_replica() const;
-  // Whether the witness has stalled in a bypass, and both replicas are prompt.
-  bool can_avoid_stalled_witness() const;
-  // Requires an accepted clean view. The caller then proposes a pair with the witness.
+  // Returns the slot of a witness that has stalled in a bypass, if all replicas are prompt.
+  std::optional<std::uint32_t> find_stalled_witness() const;
+  // Returns the quorum without `stalled_slot`, which one of these two functions has just returned.
+  Quorum make_quorum_without(std::uint32_t stalled_slot) const;
+  // Requires an accepted clean view. The caller then proposes a quorum with a witness.
   void start();
   void record_settled_write(const Write& write);
   // Writes wait for a return that is due, and before they make the replay too long.
   bool admits_write(bool is_conforming) const;
-  // Requires is_active(). Returns the clean pair once the replica is to return.
-  std::optional<Pair> choose_return_pair(int unsettled_write_count);
+  // Requires is_active(). Returns the clean quorum once the replica is to return.
+  std::optional<Quorum> choose_return_quorum(int unsettled_write_count);
   // Whether the bypass must become a failover.
   bool has_failed(bool tolerates_silence) const;
   void handle_proposed_view();
@@ -50,6 +53,7 @@ class Bypass {
   void stop();
 
  private:
+  SlotSet list_ready_witnesses() const;
   bool is_return_due() const { return is_active() && group_.get_time() >= return_time_; }
 
   StripeGroup& group_;
@@ -57,9 +61,9 @@ class Bypass {
   HedgeBudget& budget_;
   std::shared_ptr<MissedWrites> missed_writes_;  // A view change may use them beyond stop().
   std::uint32_t missed_block_count_ = 0;         // A write without data counts as one.
-  std::uint32_t slot_ = 0;                       // Of the replica that a view last left out.
+  SlotSet slots_;                                // Of the replicas that a view last left out.
   TimePoint start_time_;
-  TimePoint return_time_;  // It is kNever while the replica is stalled.
+  TimePoint return_time_;  // It is kNever while one of them is stalled.
   std::uint64_t start_count_ = 0;
 };
 

@@ -82,22 +82,22 @@ void CombinedReadPath::stop() {
 
 void CombinedReadPath::send_requests() {
   if (!replica_slot_) return;
-  MemberLink& replica = group_.get_link(*replica_slot_);
-  MemberLink& witness = group_.get_link(wire::kWitnessSlot);
-  // During a swap, the two may not be a majority of the new membership.
-  if (!replica.is_reachable() || !witness.is_reachable() ||
-      group_.make_pair(1 - replica.slot).is_joint)
+  const SlotSet slots = group_.get_layout().get_witnesses().with(*replica_slot_);
+  // During a swap, they may not be a majority of the new membership.
+  if (group_.filter_slots(slots, &MemberLink::is_reachable) != slots ||
+      group_.make_quorum(slots).is_joint())
     return stop();
-  while (reads_.has_queued() && replica.channel.has_credit() && witness.channel.has_credit()) {
+  const auto has_credit = [](const MemberLink& link) { return link.channel.has_credit(); };
+  while (reads_.has_queued() && group_.filter_slots(slots, has_credit) == slots) {
     StripeOperation& operation = reads_.take_operation();
     if (operation.needs_current_replica) {
       deferred_.push_back(operation);
       continue;
     }
     operation.send_time = group_.get_time();
-    attempts_[next_request_id_] = {&operation};
-    for (MemberLink* const link : {&replica, &witness}) {
-      reads_.send_request(*link, operation,
+    attempts_[next_request_id_] = {&operation, slots};
+    for (const std::uint32_t slot : slots) {
+      reads_.send_request(group_.get_link(slot), operation,
                           {.flags = wire::kFlagPartial, .request_id = next_request_id_});
     }
     ++next_request_id_;
@@ -113,10 +113,12 @@ bool CombinedReadPath::handle_reply(const MemberLink& link, const wire::Frame& f
   const auto entry = attempts_.find(header.request_id);
   if (entry == attempts_.end()) return true;
   Attempt& pending = entry->second;
-  (link.slot == wire::kWitnessSlot ? pending.witness_reply : pending.replica_reply) =
-      Reply{header, {frame.body.begin(), frame.body.end()}, {frame.data.begin(), frame.data.end()}};
-  if (header.result == wire::Result::kOk && !(pending.replica_reply && pending.witness_reply))
-    return true;
+  pending.unanswered_slots.erase(link.slot);
+  std::optional<Reply>& reply = link.is_witness ? pending.witness_reply : pending.replica_reply;
+  if (!reply || header.settled_through > reply->header.settled_through)
+    reply = Reply{
+        header, {frame.body.begin(), frame.body.end()}, {frame.data.begin(), frame.data.end()}};
+  if (header.result == wire::Result::kOk && !pending.unanswered_slots.empty()) return true;
 
   const Attempt attempt = std::move(attempts_.extract(entry).mapped());
   StripeOperation& operation = *attempt.operation;

@@ -9,25 +9,25 @@
 namespace keel::replication {
 
 // Serves reads and listings while no view can be accepted, because the only reachable replica is
-// stale and cannot store its sync. Each goes to that replica and to the witness. The witness has
-// every block that was written after its delta_base, and the replica has all others.
+// stale and cannot store its sync. Each goes to that replica and to the witnesses. A current
+// witness has every block that was written after its delta_base, and the replica has all others.
 //
-// Two members thus answer each read after its submission, so it needs no epoch check.
+// A majority thus answers each read after its submission, so it needs no epoch check.
 class CombinedReadPath {
  public:
   // It takes operations from the queue of `reads`, and returns those that it does not complete.
   CombinedReadPath(StripeGroup& group, ReadPath& reads) : group_(group), reads_(reads) {}
 
-  // `replica` has refused the sync from the witness. The attempts that have failed are repeated.
+  // `replica` has refused the sync from a witness. The attempts that have failed are repeated.
   void start(const MemberLink& replica);
   void stop();
   bool is_active() const { return replica_slot_.has_value(); }
-  // Stops if one of the two members has failed.
+  // Stops if one of these members has failed.
   void send_requests();
   // Returns whether `frame` answers a request of this class.
   bool handle_reply(const MemberLink& link, const wire::Frame& frame);
   void handle_reset(const MemberLink& link) {
-    if (link.slot == replica_slot_ || link.slot == wire::kWitnessSlot) stop();
+    if (link.slot == replica_slot_ || group_.get_layout().is_witness(link.slot)) stop();
   }
 
  private:
@@ -40,8 +40,9 @@ class CombinedReadPath {
   };
   struct Attempt {
     StripeOperation* operation = nullptr;
+    SlotSet unanswered_slots;
     std::optional<Reply> replica_reply{};
-    std::optional<Reply> witness_reply{};
+    std::optional<Reply> witness_reply{};  // The one with the highest settled_through.
   };
 
   // Returns false, and delivers nothing, unless the two replies cover every settled write.

@@ -16,42 +16,46 @@ constexpr Duration kIdleTimeout = 30s;
 
 constexpr Duration kInspectionInterval = 1s;
 
-// How long I/O waits for a member's sync while a pair exists that needs none. It doubles with each
-// abandoned view, so that a rejoin also succeeds on slow media or a slow network.
+// How long I/O waits for a member's sync while a quorum exists that needs none. It doubles with
+// each abandoned view, so that a rejoin also succeeds on slow media or a slow network.
 constexpr Duration kRejoinTimeoutMin = 30ms;
 constexpr Duration kRejoinTimeoutMax = 4s;
 // The shortest sync and its accept take five round trips, which that timeout excludes with a
 // margin.
 constexpr int kSyncRoundTripCount = 8;
 
-// A bypass sends two messages for each of its view changes, and a renewal to the witness. It also
-// stages each unsettled write at both members.
-constexpr int kBypassMessageCount = 5;
 constexpr Duration kBypassRetryInterval = 500us;
 
 // All stripes of a node find its failure at once. The idle ones spread their view changes over this
 // time, or the requests of the others would wait behind them.
 constexpr Duration kIdleFailoverDelayMax = 200ms;
 
-// A pair is as slow as its slower member, so a failover must remove all members of a worse kind.
+// A bypass sends a message to each member of the quorum for both of its view changes, and a renewal
+// to each witness. It also stages each unsettled write at the whole quorum.
+int count_bypass_messages(QuorumLayout layout, int unsettled_write_count) {
+  const auto copy_count = static_cast<int>(layout.get_copy_count());
+  return (2 + unsettled_write_count) * copy_count + copy_count - 1;
+}
+
+// A quorum is as slow as its slowest member, so a failover must remove all members of a worse kind.
 // Where all members are slow now and then, leaving each in turn would keep the stripe degraded.
-bool justifies_failover(const PairDefects& present, const PairDefects& best) {
+bool justifies_failover(const QuorumDefects& present, const QuorumDefects& best) {
   if (best.unhealthy_count > 0) return best.silent_count == 0 && present.silent_count > 0;
   return present.unhealthy_count > 0 || (best.recently_slow_count == 0 && present.slow_count > 0);
 }
 
-// A member that is only silent, while one of the best pair is stalled, probably shares a queue in
+// A member that is only silent, while one of the best quorum is stalled, probably shares a queue in
 // the network with it. A view change would wait for the stalled one anyway, which soon either
 // answers or is silent too.
-bool suspects_network(const StripeGroup& group, Pair best) {
-  const auto count_members = [&](Pair pair, Health health) {
-    return std::ranges::count_if(pair.get_slots(), [&](std::uint32_t slot) {
+bool suspects_network(const StripeGroup& group, Quorum best) {
+  const auto count_members = [&](Quorum quorum, Health health) {
+    return std::ranges::count_if(quorum.get_slots(), [&](std::uint32_t slot) {
       return group.get_link(slot).get_health() == health;
     });
   };
-  const auto silent_count = count_members(group.get_pair(), Health::kSilent);
+  const auto silent_count = count_members(group.get_quorum(), Health::kSilent);
   return silent_count > 0 &&
-         silent_count == group.count_defects(group.get_pair()).unhealthy_count &&
+         silent_count == group.count_defects(group.get_quorum()).unhealthy_count &&
          count_members(best, Health::kStalled) > 0;
 }
 
@@ -79,7 +83,8 @@ Holder::Holder(HolderContext& context, HolderObserver& observer,
 }
 
 void Holder::submit(StripeOperation& operation) {
-  for (const std::uint32_t slot : {0, 1}) prefetch_object(group_.get_link(slot));
+  for (const std::uint32_t slot : group_.get_layout().get_replicas())
+    prefetch_object(group_.get_link(slot));
   if (operation.kind == StripeOperation::Kind::kWrite) {
     writes_.enqueue(operation);
   } else {
@@ -100,7 +105,7 @@ void Holder::send_requests() {
   if (state_ == State::kViewChangeFailed) start_reads_without_view();
   if (state_ != State::kServing && state_ != State::kChangingView) return;
   if (const auto slot = bypass_.find_stalled_replica()) bypass_member(*slot);
-  if (bypass_.can_avoid_stalled_witness()) bypass_member(wire::kWitnessSlot);
+  if (const auto slot = bypass_.find_stalled_witness()) bypass_member(*slot);
   if (view_change_) {
     start_reads_without_view();
     return view_change_->send_requests();
@@ -124,7 +129,7 @@ void Holder::add_counters(HolderCounters& sum) const {
 
 double Holder::get_congestion() const {
   double congestion = 0;
-  for (const std::uint32_t slot : group_.get_pair().get_slots()) {
+  for (const std::uint32_t slot : group_.get_quorum().get_slots()) {
     congestion = std::max(congestion, group_.get_link(slot).channel.get_congestion());
   }
   return congestion;
@@ -139,28 +144,30 @@ void Holder::update_grant(const wire::StripeGrant& grant) {
   }
   const bool has_new_membership = grant.membership_version > current.membership_version;
   if (has_new_membership) {
-    if (group_.get_pair().is_joint) set_state(State::kViewBroken);
+    if (group_.get_quorum().is_joint()) set_state(State::kViewBroken);
     repair_.abandon_attempt();
     combined_reads_.stop();
     bypass_.stop();
     if (!view_change_) recovery_.abandon_sync();
-    // The controller replaces any member of a read-only stripe, also one of the pair.
-    for (std::uint32_t slot = 0; grant.capability.is_read_only != 0 && slot < wire::kMemberCount;
-         ++slot) {
-      if (grant.capability.members[slot] != current.capability.members[slot])
+    // The controller replaces any member of a read-only stripe, also one of the quorum.
+    for (const std::uint32_t slot : group_.get_layout().get_members()) {
+      if (grant.capability.is_read_only != 0 &&
+          grant.capability.members[slot] != current.capability.members[slot])
         on_reset(group_.get_link(slot));
     }
   }
-  // An idle stripe changes its pair too, or its next request would wait for a stopped node.
-  const bool must_change_pair =
-      grant.avoided_slot && group_.get_pair().contains(*grant.avoided_slot);
+  // An idle stripe changes its quorum too, or its next request would wait for a stopped node.
+  const bool must_change_quorum =
+      grant.avoided_slot && group_.get_quorum().contains(*grant.avoided_slot);
   const bool has_restarted_member = grant.first_generations != current.first_generations;
-  if (grant.first_generations[wire::kWitnessSlot] != current.first_generations[wire::kWitnessSlot])
-    group_.get_link(wire::kWitnessSlot).is_confirmed = false;
+  for (const std::uint32_t slot : group_.get_layout().get_witnesses()) {
+    if (grant.first_generations[slot] != current.first_generations[slot])
+      group_.get_link(slot).is_confirmed = false;
+  }
   group_.set_grant(grant);
   needs_connection_ =
       !group_.is_connected() && (needs_connection_ || grant.needs_inspection ||
-                                 has_new_membership || must_change_pair || has_restarted_member);
+                                 has_new_membership || must_change_quorum || has_restarted_member);
   request_step();
 }
 
@@ -180,7 +187,7 @@ void Holder::stop() {
   if (needs_replica_renewal()) report_.needs_replica_renewal = true;
   if (group_.has_served() || group_.get_grant().is_progress_complete) {
     report_.member_progress.emplace();
-    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+    for (const std::uint32_t slot : group_.get_layout().get_members())
       report_.member_progress->push_back(
           group_.get_link(slot).get_progress(group_.get_settled_through()));
   }
@@ -239,25 +246,20 @@ void Holder::run_step() {
   reads_.get_confirmer().repeat_overdue_checks();
   if (is_serving() && idle_failover_time_ == kNever) {
     // After an idle period, a view is still accepted while its channels open again.
-    const std::optional<Pair> pair = bypass_.is_active()
-                                         ? bypass_.choose_return_pair(writes_.get_unsettled_count())
-                                         : recovery_.restore_redundancy();
-    if (pair && group_.is_usable(*pair)) propose_view(*pair);
+    const std::optional<Quorum> quorum =
+        bypass_.is_active() ? bypass_.choose_return_quorum(writes_.get_unsettled_count())
+                            : recovery_.restore_redundancy();
+    if (quorum && group_.is_usable(*quorum)) propose_view(*quorum);
   }
-  for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
+  for (const std::uint32_t slot : group_.get_link_slots()) {
     const TimePoint retry_time = group_.get_link(slot).retry_time;
     if (retry_time > group_.get_time()) group_.schedule_step(retry_time);
   }
-  // The witness learns from any message of a clean view that it may drop its blocks.
-  MemberLink& witness = group_.get_link(wire::kWitnessSlot);
-  if (is_serving() && group_.get_pair().is_clean() &&
-      witness.committed_view_id != group_.get_view_id()) {
-    witness.clean_view_id = group_.get_view_id();
-    group_.send_renewal(witness, wire::kFlagCommit | wire::kFlagCleanView);
-  }
+  if (is_serving() && group_.get_quorum().is_clean()) release_witnesses();
   if (group_.has_served()) confirm_members();
-  const bool is_witness_full = (!group_.get_pair().is_clean() && witness.is_full) ||
-                               (combined_reads_.is_active() && full_member_id_);
+  const bool is_witness_full =
+      !group_.filter_slots(group_.get_quorum().get_witnesses(), &MemberLink::is_full).empty() ||
+      (combined_reads_.is_active() && full_member_id_);
   if (std::exchange(is_witness_full_, is_witness_full) != is_witness_full) {
     observer_.on_stripe_change();
   }
@@ -269,17 +271,17 @@ void Holder::run_step() {
 // another block directly after a repair, so the holder asks for as long as the grant says so.
 //
 // It also asks while the stripe is degraded, because only an unanswered request reveals a silent
-// pair member, and the reader of a snapshot may wait for the failover to sync the stale replica.
-// While both replicas are silent, the report must say whether the witness is too.
+// quorum member, and the reader of a snapshot may wait for the failover to sync the stale replica.
+// While all replicas are silent, the report must say whether the witnesses are too.
 void Holder::inspect_members() {
-  if (!group_.get_grant().needs_inspection && group_.get_pair().is_clean() &&
-      !(is_member_silent(0) && is_member_silent(1))) {
+  if (!group_.get_grant().needs_inspection && group_.get_quorum().is_clean() &&
+      !are_members_silent(group_.get_layout().get_replicas())) {
     return;
   }
   if (group_.get_time() >= inspection_time_) {
     activity_time_ = group_.get_time();
     inspection_time_ = activity_time_ + kInspectionInterval;
-    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+    for (const std::uint32_t slot : group_.get_layout().get_members()) {
       MemberLink& link = group_.get_link(slot);
       if (group_.get_time() - link.reply_time > kInspectionInterval / 2) group_.send_renewal(link);
     }
@@ -289,10 +291,25 @@ void Holder::inspect_members() {
 
 // Each link has checked its member when it opened. The next takeover can then do without any one.
 void Holder::confirm_members() {
-  for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
+  for (const std::uint32_t slot : group_.get_link_slots()) {
     MemberLink& link = group_.get_link(slot);
     if (!link.is_confirmed) group_.send_renewal(link);
   }
+}
+
+// A witness learns from any message of a clean view that it may drop its blocks.
+void Holder::release_witnesses() {
+  for (const std::uint32_t slot : list_uncommitted_witnesses()) {
+    MemberLink& witness = group_.get_link(slot);
+    witness.clean_view_id = group_.get_view_id();
+    group_.send_renewal(witness, wire::kFlagCommit | wire::kFlagCleanView);
+  }
+}
+
+SlotSet Holder::list_uncommitted_witnesses() const {
+  return group_.filter_slots(group_.get_layout().get_witnesses(), [&](const MemberLink& witness) {
+    return witness.committed_view_id != group_.get_view_id();
+  });
 }
 
 void Holder::advance_takeover() {
@@ -309,15 +326,15 @@ void Holder::check_view() {
     bypass_.stop();
     record_failover();
   }
-  for (const std::uint32_t slot : group_.get_pair().get_slots()) {
+  for (const std::uint32_t slot : group_.get_quorum().get_slots()) {
     if (group_.get_link(slot).is_lost) break_view();
   }
-  const std::optional<Pair> best = group_.choose_pair();
+  const std::optional<Quorum> best = group_.choose_quorum();
   const TimePoint idle_failover_time = std::exchange(idle_failover_time_, kNever);
   if (!best || prefers_bypass()) return;
 
-  const PairDefects defects = group_.count_defects(group_.get_pair());
-  const PairDefects best_defects = group_.count_defects(*best);
+  const QuorumDefects defects = group_.count_defects(group_.get_quorum());
+  const QuorumDefects best_defects = group_.count_defects(*best);
   const bool is_view_broken = state_ == State::kViewBroken || state_ == State::kViewChangeFailed;
   if (is_view_broken || justifies_failover(defects, best_defects)) {
     if (!is_view_broken && suspects_network(group_, *best)) return;
@@ -326,8 +343,9 @@ void Holder::check_view() {
     propose_view(*best);
   } else if (view_change_ && view_change_->get_sync_time() != kNever &&
              best_defects.unhealthy_count == 0 && best_defects.stale_count < defects.stale_count) {
-    const Duration round_trip = std::max(group_.get_link(0).channel.get_round_trip(),
-                                         group_.get_link(1).channel.get_round_trip());
+    Duration round_trip{};
+    for (const std::uint32_t slot : group_.get_layout().get_replicas())
+      round_trip = std::max(round_trip, group_.get_link(slot).channel.get_round_trip());
     const TimePoint deadline =
         view_change_->get_sync_time() + rejoin_timeout_ + kSyncRoundTripCount * round_trip;
     if (group_.get_time() < deadline) return group_.schedule_step(deadline);
@@ -358,6 +376,7 @@ bool Holder::prefers_bypass() const {
 void Holder::bypass_member(std::uint32_t slot) {
   // A replica may stall again during the return.
   if (view_change_ && !bypass_.is_active()) return;
+  const Quorum quorum = bypass_.make_quorum_without(slot);
   if (group_.get_link(slot).get_health() == Health::kSilent) {
     if (writes_.is_idle() && !reads_.is_waiting_for(slot) && !view_change_) return;
   } else {
@@ -366,10 +385,10 @@ void Holder::bypass_member(std::uint32_t slot) {
     const auto is_late = [&](std::uint32_t other_slot) {
       return group_.get_link(other_slot).get_health() != Health::kGood;
     };
-    if (std::ranges::any_of(group_.make_pair(slot).get_slots(), is_late) ||
+    if (std::ranges::any_of(quorum.get_slots(), is_late) ||
         (!view_change_ && !writes_.is_delayed_only_by(slot)) ||
-        !context_.hedge_budget.take_messages(kBypassMessageCount +
-                                             2 * writes_.get_unsettled_count())) {
+        !context_.hedge_budget.take_messages(
+            count_bypass_messages(group_.get_layout(), writes_.get_unsettled_count()))) {
       return group_.schedule_step(group_.get_time() + kBypassRetryInterval);
     }
     priority_ = priority;
@@ -377,7 +396,7 @@ void Holder::bypass_member(std::uint32_t slot) {
   if (!bypass_.is_active()) bypass_.start();
   if (report_.is_clean && !report_delay_end_)
     report_delay_end_ = group_.get_time() + Bypass::kReportDelay;
-  propose_view(group_.make_pair(slot));
+  propose_view(quorum);
 }
 
 void Holder::record_failover() {
@@ -386,11 +405,12 @@ void Holder::record_failover() {
   report_delay_end_.reset();
 }
 
-void Holder::propose_view(Pair pair) {
+void Holder::propose_view(Quorum quorum) {
   set_state(State::kChangingView);
   reads_.retry_in_flight();
   view_start_time_ = group_.get_time();
-  view_change_.emplace(group_, writes_, recovery_, bypass_, pair, priority_);
+  view_change_ =
+      std::make_unique<ViewChange>(group_, writes_, recovery_, bypass_, quorum, priority_);
   recovery_.abandon_sync();
   bypass_.handle_proposed_view();
 }
@@ -402,22 +422,23 @@ void Holder::enter_accepted_view() {
   combined_reads_.stop();
   full_member_id_.reset();
   view_start_time_ = group_.get_time();
-  for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
-    group_.get_link(slot).is_current = group_.get_pair().contains(slot);
+  for (const std::uint32_t slot : group_.get_link_slots()) {
+    group_.get_link(slot).is_current = group_.get_quorum().contains(slot);
   }
-  if (group_.get_pair().is_clean()) rejoin_timeout_ = kRejoinTimeoutMin;
+  if (group_.get_quorum().is_clean()) rejoin_timeout_ = kRejoinTimeoutMin;
   bypass_.handle_accepted_view();
   writes_.acknowledge_writes(MemberId{}, qos::Phase::kWeight, {});
   recovery_.handle_accepted_view();
   // A replica in maintenance settles its tail through delta_base, as CombinedReadPath requires.
-  if (const std::uint32_t slot = group_.get_pair().excluded_slot;
-      slot != wire::kWitnessSlot && slot == group_.get_grant().avoided_slot) {
-    group_.send_renewal(group_.get_link(slot));
+  if (const std::optional<std::uint32_t> slot = group_.get_grant().avoided_slot;
+      slot && group_.get_quorum().get_excluded_replicas().contains(*slot)) {
+    group_.send_renewal(group_.get_link(*slot));
   }
 }
 
 void Holder::check_idle() {
   const TimePoint idle_time = activity_time_ + kIdleTimeout;
+  const SlotSet witness_slots = group_.get_layout().get_witnesses();
   const bool is_idle =
       is_serving() && !bypass_.is_active() && reads_.is_idle() && writes_.is_idle();
   if (is_flush_requested_) {
@@ -429,7 +450,7 @@ void Holder::check_idle() {
     group_.schedule_step(idle_time);
   } else if (!is_idle || !report_.is_clean || repair_.is_running() ||
              group_.get_grant().capability.has_candidate() ||
-             !group_.get_link(wire::kWitnessSlot).is_confirmed) {
+             group_.filter_slots(witness_slots, &MemberLink::is_confirmed) != witness_slots) {
     // An unreachable replica degrades the stripe, but a restarted witness only lacks its renewal.
     group_.schedule_step(group_.get_time() + kIdleTimeout);
   } else if (flush_members()) {
@@ -437,52 +458,53 @@ void Holder::check_idle() {
   }
 }
 
-// Returns whether the pair has settled everything durably, and a reachable witness knows that it is
-// not needed.
+// Returns whether the quorum has settled everything durably, and each reachable witness knows that
+// it is not needed.
 bool Holder::flush_members() {
   bool is_flushed = true;
-  for (const std::uint32_t slot : group_.get_pair().get_slots()) {
+  for (const std::uint32_t slot : group_.get_quorum().get_slots()) {
     MemberLink& link = group_.get_link(slot);
     if (link.committed_through >= group_.get_settled_through()) continue;
     is_flushed = false;
     group_.send_renewal(link, wire::kFlagCommit);
   }
-  const MemberLink& witness = group_.get_link(wire::kWitnessSlot);
-  return is_flushed && (!group_.get_pair().is_clean() ||
-                        witness.committed_view_id == group_.get_view_id() || !witness.is_healthy());
+  return is_flushed &&
+         (!group_.get_quorum().is_clean() ||
+          group_.filter_slots(list_uncommitted_witnesses(), &MemberLink::is_healthy).empty());
 }
 
-bool Holder::is_member_silent(std::uint32_t slot) const {
-  const Health health = group_.get_link(slot).channel.get_health();
-  return health == Health::kSilent || health == Health::kUnreachable;
+bool Holder::are_members_silent(SlotSet slots) const {
+  return std::ranges::all_of(slots, [&](std::uint32_t slot) {
+    const Health health = group_.get_link(slot).channel.get_health();
+    return health == Health::kSilent || health == Health::kUnreachable;
+  });
 }
 
 bool Holder::needs_replica_renewal() const {
-  const Pair pair = group_.get_pair();
   return !group_.has_served() ||
-         (!pair.is_clean() &&
-          group_.get_link(pair.excluded_slot).renewed_delta_base < group_.get_delta_base());
+         std::ranges::any_of(group_.get_quorum().get_excluded_replicas(), [&](std::uint32_t slot) {
+           return group_.get_link(slot).renewed_delta_base < group_.get_delta_base();
+         });
 }
 
 void Holder::update_report() {
   wire::StripeReport report{.is_available = is_serving() || idle_failover_time_ != kNever,
-                            .excluded_slot = group_.get_pair().excluded_slot,
+                            .excluded_slots = group_.get_quorum().get_excluded_members(),
                             .snapshot = snapshots_.get_summary()};
   if (!report.is_available) report.full_member_id = full_member_id_;
-  if (!report.is_available && is_member_silent(0) && is_member_silent(1) &&
-      is_member_silent(wire::kWitnessSlot))
+  if (!report.is_available && are_members_silent(group_.get_layout().get_members()))
     report.is_isolated = true;
   if (group_.get_grant().avoided_slot && needs_replica_renewal())
     report.needs_replica_renewal = true;
   if (takeover_) report.awaited_member = takeover_->get_awaited_member();
   if (group_.is_swap_requested())
     report.swap_membership_version = group_.get_grant().membership_version;
-  report.is_clean = is_serving() && group_.get_pair().is_clean() &&
-                    group_.get_link(wire::kWitnessSlot).committed_view_id == group_.get_view_id();
-  for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot) {
+  report.is_clean =
+      is_serving() && group_.get_quorum().is_clean() && list_uncommitted_witnesses().empty();
+  for (const std::uint32_t slot : group_.get_link_slots()) {
     const MemberLink& link = group_.get_link(slot);
     if (link.is_lost) report.lost_member_ids.push_back(link.member_id);
-    if (slot < wire::kMemberCount) report.is_clean &= !link.is_lost && !link.has_corrupt_blocks;
+    if (slot != kCandidateSlot) report.is_clean &= !link.is_lost && !link.has_corrupt_blocks;
   }
   if (report.is_clean) report_delay_end_.reset();
   if (report_delay_end_ && group_.get_time() < *report_delay_end_)
@@ -504,7 +526,7 @@ void Holder::on_reply(MemberLink& link, const wire::Frame& frame) {
   switch (header.type) {
     case MessageType::kPromise:
     case MessageType::kReadTail:
-      if (takeover_ && link.slot < wire::kMemberCount) takeover_->handle_reply(link, frame);
+      if (takeover_ && link.slot != kCandidateSlot) takeover_->handle_reply(link, frame);
       return request_step();
     case MessageType::kRenew:
       handle_renewal(link, header);
@@ -517,7 +539,7 @@ void Holder::on_reply(MemberLink& link, const wire::Frame& frame) {
     default:
       if (header.view_id != group_.get_view_id() || handle_view_reply(link, frame)) return;
       group_.penalize_link(link);
-      if (!group_.get_pair().contains(link.slot)) return;
+      if (!group_.get_quorum().contains(link.slot)) return;
       break_view();
       is_sync_refused_ = header.type == MessageType::kSync;
   }
@@ -541,7 +563,7 @@ bool Holder::handle_view_reply(MemberLink& link, const wire::Frame& frame) {
     if (!recovery_.handle_sync_reply(frame)) return true;
     if (!view_change_) return header.result == wire::Result::kOk;
   }
-  if (!group_.get_pair().contains(link.slot)) return false;
+  if (!group_.get_quorum().contains(link.slot)) return false;
   if (header.type == MessageType::kRead || header.type == MessageType::kList) {
     return reads_.handle_reply(link, frame);
   }
@@ -571,8 +593,8 @@ bool Holder::handle_view_reply(MemberLink& link, const wire::Frame& frame) {
 void Holder::handle_view_refusal(const MemberLink& link, const wire::FrameHeader& header) {
   const bool is_full = header.result == wire::Result::kNoSpace;
   if (is_full) full_member_id_ = link.member_id;
-  if (header.type != MessageType::kSync || link.slot >= wire::kWitnessSlot ||
-      group_.get_pair().is_clean()) {
+  if (header.type != MessageType::kSync ||
+      group_.get_quorum().get_replicas() != SlotSet{link.slot}) {
     return;
   }
   if (group_.get_grant().capability.is_read_only != 0 || (is_full && group_.has_served()))
@@ -585,7 +607,7 @@ void Holder::on_reset(MemberLink& link) {
   if (takeover_) takeover_->handle_reset(link);
   repair_.handle_reset(link);
   recovery_.handle_reset(link);
-  if (group_.get_pair().contains(link.slot)) break_view();
+  if (group_.get_quorum().contains(link.slot)) break_view();
   request_step();
 }
 

@@ -62,11 +62,11 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void add_counters(HolderCounters& sum) const;
   // Returns when reads or writes resumed after the last takeover, failover or rejoin.
   TimePoint get_view_start_time() const { return view_start_time_; }
-  // Returns the higher congestion of the paths to the pair. See transport::CongestionDetector.
+  // Returns the highest congestion of the paths to the quorum. See transport::CongestionDetector.
   double get_congestion() const;
-  // Returns whether the last ping on a short path to the pair was late.
+  // Returns whether the last ping on a short path to the quorum was late.
   bool has_measured_queue() const {
-    return std::ranges::any_of(group_.get_pair().get_slots(), [&](std::uint32_t slot) {
+    return std::ranges::any_of(group_.get_quorum().get_slots(), [&](std::uint32_t slot) {
       const transport::Channel& channel = group_.get_link(slot).channel;
       return channel.is_open() && channel.get_queue_state() == transport::QueueState::kMeasured;
     });
@@ -77,12 +77,12 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   // New writes wait until this call, after which no previous holder can confirm a new read.
   void set_exclusive();
   // No further write of a previous holder can take effect. That takes an accepted view: after the
-  // promises alone, a later holder could still adopt a write that reached the third member.
+  // promises alone, a later holder could still adopt a write that reached another member.
   bool has_taken_over() const { return group_.has_served(); }
   // Another holder has taken over, or this lease has used all its sequences.
   bool is_fenced() const { return fencing_view_id_ != ViewId{}; }
   ViewId get_fencing_view_id() const { return fencing_view_id_; }
-  // Writes wait until the stale replica rejoins or the witness has space again. It is also set
+  // Writes wait until the stale replicas rejoin or the witness has space again. It is also set
   // while reads are combined, because the stale replica has no space for the witness's blocks.
   bool is_witness_full() const { return is_witness_full_; }
 
@@ -127,6 +127,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void run_step();
   void inspect_members();
   void confirm_members();
+  void release_witnesses();
   void advance_takeover();
   void check_view();
   // Returns whether a failover waits until `time`, which it chooses if that is kNever.
@@ -134,11 +135,13 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void bypass_member(std::uint32_t slot);
   bool prefers_bypass() const;
   void record_failover();
-  void propose_view(Pair pair);
+  void propose_view(Quorum quorum);
   void check_idle();
   bool flush_members();
-  // Whether the member in `slot` is silent or unreachable. A refusal is an answer.
-  bool is_member_silent(std::uint32_t slot) const;
+  // Whether all members in `slots` are silent or unreachable. A refusal is an answer.
+  bool are_members_silent(SlotSet slots) const;
+  // Returns the witnesses that have not committed the present view.
+  SlotSet list_uncommitted_witnesses() const;
   bool needs_replica_renewal() const;
   void update_report();
 
@@ -161,7 +164,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   WritePath writes_;
   SnapshotTaker snapshots_;
   std::unique_ptr<Takeover> takeover_;
-  std::optional<ViewChange> view_change_;
+  std::unique_ptr<ViewChange> view_change_;
 
   State state_ = State::kTakingOver;
   // Writes wait for a view change, so it has the priority of the latest operation.

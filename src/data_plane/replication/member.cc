@@ -94,14 +94,14 @@ void Member::skip_forwarded_writes(const wire::FrameHeader& header,
   }
 }
 
-void Member::leave_pair(ViewId view_id) {
+void Member::leave_quorum(ViewId view_id) {
   const ViewId accepted_view_id = get_state().accepted_view_id;
   if (view_id > accepted_view_id && store_.get_tail_size() > 0 && staging_.write_count == 0) {
     store_.accept_view(accepted_view_id);
   }
 }
 
-// A shorter tail in the same view would look like a rollback, and the pair's own view would make
+// A shorter tail in the same view would look like a rollback, and the quorum's own view would make
 // the replica look current. So it records the view before that one, which no takeover can choose.
 //
 // The witness has no second copy of the writes up to delta_base, so those must be settled here.

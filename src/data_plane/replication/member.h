@@ -35,10 +35,10 @@ class Member {
   wire::Result accept(const wire::FrameHeader& header, const wire::AcceptRequest& request);
   // The blocks hold the writes of `range`, so settled_through skips it once it has reached it.
   void skip_forwarded_writes(const wire::FrameHeader& header, const wire::SequenceRange& range);
-  // A witness calls this once both replicas have accepted `view_id`. Every later takeover then
+  // A witness calls this once all replicas have accepted `view_id`. Every later takeover then
   // hears from a replica with a higher accepted view, so it never adopts this tail.
-  void leave_pair(ViewId view_id);
-  // A replica calls this once the other two members have accepted header.view_id, for that reason.
+  void leave_quorum(ViewId view_id);
+  // A replica calls this once a quorum without it has accepted header.view_id, for that reason.
   void discard_stale_tail(const wire::FrameHeader& header);
 
   // Whether the blocks hold every write that the holder had settled when it sent `header`.

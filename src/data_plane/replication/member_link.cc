@@ -26,8 +26,8 @@ bool MemberLink::was_recently_slow() const {
 }
 
 wire::MemberProgress MemberLink::get_progress(Sequence settled_through) const {
-  // A witness discards its tail when it leaves the pair.
-  const Sequence last_sequence = has_left_pair() ? committed_through : confirmed_.last_sequence;
+  // A witness discards its tail when it leaves the quorum.
+  const Sequence last_sequence = has_left_quorum() ? committed_through : confirmed_.last_sequence;
   return std::max(earlier_progress, {member_id, confirmed_.accepted_view_id,
                                      std::min(last_sequence, settled_through)});
 }
@@ -75,8 +75,7 @@ void MemberLink::record_flags(std::uint8_t flags) {
   reply_flags = flags;
   const bool reports_full = (flags & wire::kFlagFull) != 0;
   // Writes wait for a full witness.
-  if (channel.is_slow() || (reports_full && slot == wire::kWitnessSlot))
-    last_slow_reply_time_ = reply_time;
+  if (channel.is_slow() || (reports_full && is_witness)) last_slow_reply_time_ = reply_time;
   if (std::exchange(is_full, reports_full) != reports_full) observer_.on_link_change();
   const bool reports_corrupt_blocks = (flags & wire::kFlagCorruptBlocks) != 0;
   if (std::exchange(has_corrupt_blocks, reports_corrupt_blocks) != reports_corrupt_blocks) {
@@ -112,7 +111,7 @@ void MemberLink::record_confirmation(const wire::Frame& frame) {
 
 bool MemberLink::has_rolled_back(const wire::FrameHeader& header,
                                  const wire::MemberStatus& status) const {
-  const Sequence last_sequence = has_left_pair() ? Sequence{} : confirmed_.last_sequence;
+  const Sequence last_sequence = has_left_quorum() ? Sequence{} : confirmed_.last_sequence;
   const wire::MemberProgress progress{member_id, status.accepted_view_id, status.last_sequence};
   return progress < earlier_progress || status.promised_view_id < confirmed_.promised_view_id ||
          header.settled_through < confirmed_settled_through_ ||

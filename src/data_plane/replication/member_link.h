@@ -63,6 +63,7 @@ class MemberLink final : private transport::ChannelObserver {
 
   const MemberId member_id;
   std::uint32_t slot = 0;
+  bool is_witness = false;  // Also for the candidate that is to replace one.
   transport::Channel channel;
 
   // The member confirmed this progress to previous holders.
@@ -104,7 +105,7 @@ class MemberLink final : private transport::ChannelObserver {
   void on_health_change() override { observer_.on_link_change(); }
 
   bool is_excluded() const { return is_lost || timers_.get_time() < retry_time; }
-  bool has_left_pair() const { return confirmed_.accepted_view_id < clean_view_id; }
+  bool has_left_quorum() const { return confirmed_.accepted_view_id < clean_view_id; }
   void record_flags(std::uint8_t flags);
   void record_confirmation(const wire::Frame& frame);
   bool has_rolled_back(const wire::FrameHeader& header, const wire::MemberStatus& status) const;

@@ -1,6 +1,9 @@
 #include "data_plane/replication/read_confirmation.h"
 
 #include <algorithm>
+#include <array>
+#include <span>
+#include <utility>
 
 namespace keel::replication {
 namespace {
@@ -37,8 +40,9 @@ void ReadConfirmer::record_send(const StripeOperation& operation, const MemberLi
 }
 
 void ReadConfirmer::record_hedge(const StripeOperation& operation) {
-  if (operation.read_number_ > volume_.confirmed_count)
-    check_once(group_.get_link(wire::kWitnessSlot), operation);
+  if (operation.read_number_ <= volume_.confirmed_count) return;
+  for (const std::uint32_t slot : group_.get_layout().get_witnesses())
+    check_once(group_.get_link(slot), operation);
 }
 
 void ReadConfirmer::record_result(StripeOperation& operation, MemberLink& replica,
@@ -56,34 +60,39 @@ void ReadConfirmer::record_result(StripeOperation& operation, MemberLink& replic
   group_.schedule_step(operation.check_deadline_);
 }
 
-// A lone read needs one check. Several reads get two, so that none waits for another's media.
+// A lone read's replica needs no check. Several reads get those of a whole majority, so that none
+// waits for another's media.
 void ReadConfirmer::request_confirmation(const StripeOperation& operation,
                                          const MemberLink& replica) {
   if (operation.read_number_ <= volume_.requested_count) return;
   const bool is_lone = volume_.submitted_count == volume_.requested_count + 1;
-  MemberLink* const first =
-      is_lone ? choose_member(&replica, !operation.is_conforming()) : choose_member(nullptr);
-  MemberLink* const second = is_lone ? nullptr : choose_member(first);
-  if (first == nullptr || (!is_lone && second == nullptr)) return;
+  const QuorumLayout layout = group_.get_layout();
+  SlotSet slots = is_lone ? layout.get_members().without(replica.slot) : layout.get_members();
+  std::array<MemberLink*, kCopyCountMax> storage{};
+  const std::span members{storage.data(), layout.get_copy_count() - (is_lone ? 1 : 0)};
+  for (MemberLink*& member : members) {
+    member = choose_member(slots, is_lone && !operation.is_conforming());
+    if (member == nullptr) return;
+    slots.erase(member->slot);
+  }
   volume_.requested_count = volume_.submitted_count;
-  send_check(*first, operation);
-  if (second != nullptr) send_check(*second, operation);
+  for (MemberLink* const member : members) send_check(*member, operation);
 }
 
-// Among equals, the pair is preferred: admission has booked its shards, and they have packets to
-// share. A lone bulk read's check avoids a pair member that has a backlog.
-MemberLink* ReadConfirmer::choose_member(const MemberLink* excluded_link,
-                                         bool avoids_backlog) const {
-  const Pair pair = group_.get_pair();
+// Among equals, the quorum is preferred: admission has booked its shards, and they have packets to
+// share. A lone bulk read's check avoids a quorum member that has a backlog.
+MemberLink* ReadConfirmer::choose_member(SlotSet slots, bool avoids_backlog) const {
+  const SlotSet quorum_slots = group_.get_quorum().get_slots();
   const auto get_rank = [&](const MemberLink& link) {
     return std::pair{link.get_health(), avoids_backlog && link.channel.get_shard_backlog() > 0 &&
-                                            link.slot != pair.excluded_slot};
+                                            quorum_slots.contains(link.slot)};
   };
   MemberLink* best = nullptr;
-  for (const std::uint32_t slot : {pair.get_slots()[0], pair.get_slots()[1], pair.excluded_slot}) {
-    MemberLink& link = group_.get_link(slot);
-    if (&link == excluded_link || !can_check(link)) continue;
-    if (best == nullptr || get_rank(link) < get_rank(*best)) best = &link;
+  for (const SlotSet part : {slots & quorum_slots, slots - quorum_slots}) {
+    for (const std::uint32_t slot : part) {
+      MemberLink& link = group_.get_link(slot);
+      if (can_check(link) && (best == nullptr || get_rank(link) < get_rank(*best))) best = &link;
+    }
   }
   return best;
 }
@@ -111,7 +120,7 @@ void ReadConfirmer::repeat_overdue_checks() {
       group_.schedule_step(operation.check_deadline_);
       continue;
     }
-    for (std::uint32_t slot = 0; slot < group_.get_link_count(); ++slot)
+    for (const std::uint32_t slot : group_.get_link_slots())
       check_once(group_.get_link(slot), operation);
   }
 }
@@ -136,11 +145,15 @@ void ReadConfirmer::record_answer(MemberLink& link, std::uint64_t read_count) {
     // A later holder may have either the candidate or the replaced member in this slot.
     const bool is_joint =
         group_.is_swap_requested() && slot == group_.get_grant().capability.replaced_slot;
-    return is_joint ? std::min(count, group_.get_link(wire::kCandidateSlot).confirmed_read_count)
-                    : count;
+    return is_joint ? std::min(count, group_.get_link(kCandidateSlot).confirmed_read_count) : count;
   };
-  const auto [lower, higher] = std::minmax({get_count(0), get_count(1)});
-  const std::uint64_t median = std::clamp(get_count(wire::kWitnessSlot), lower, higher);
+  std::array<std::uint64_t, kCopyCountMax> highest_counts{};  // In descending order.
+  for (const std::uint32_t slot : group_.get_layout().get_members()) {
+    std::uint64_t count = get_count(slot);
+    for (std::uint64_t& highest : highest_counts)
+      count = std::min(count, std::exchange(highest, std::max(highest, count)));
+  }
+  const std::uint64_t median = highest_counts[group_.get_layout().get_copy_count() - 1];
   if (median <= volume_.confirmed_count) return;
   volume_.confirmed_count = median;
   volume_.requested_count = std::max(volume_.requested_count, median);

@@ -6,8 +6,8 @@
 #include "data_plane/replication/stripe_group.h"
 #include "data_plane/replication/stripe_operation.h"
 
-// A later holder collects promises from two members of every stripe before it writes. So if two
-// members of any one stripe have answered a request that was sent after a read's submission, no
+// A later holder collects promises from a majority of every stripe before it writes. So if a
+// majority of any one stripe has answered a request that was sent after a read's submission, no
 // later holder had written by that submission, and the read is *confirmed*. No clock is involved.
 // See journal/bugs/paused-machines-read-old-data.md.
 
@@ -24,7 +24,7 @@ struct VolumeConfirmations {
   IntrusiveList<ReadConfirmer, ReadConfirmer> waiting_stripes;  // Those with answered reads.
 };
 
-// Confirms the reads of one stripe, and completes them. A replica's reply counts as one of the two
+// Confirms the reads of one stripe, and completes them. A replica's reply counts as one of the
 // answers. The others are to *epoch checks*: reads of no blocks, which travel beside the reads.
 class ReadConfirmer : public ListNode<ReadConfirmer> {
  public:
@@ -37,7 +37,7 @@ class ReadConfirmer : public ListNode<ReadConfirmer> {
   void record_submission(StripeOperation& operation);
   // Call it when `operation` has been sent to `replica`.
   void record_send(const StripeOperation& operation, const MemberLink& replica);
-  // Call it when `operation` has also been sent to the other replica, because the first is late.
+  // Call it when `operation` has also been sent to another replica, because the first is late.
   void record_hedge(const StripeOperation& operation);
   // Call it when `replica` has delivered the result of `operation`, which completes once confirmed.
   void record_result(StripeOperation& operation, MemberLink& replica, qos::Phase phase);
@@ -55,7 +55,8 @@ class ReadConfirmer : public ListNode<ReadConfirmer> {
   static constexpr std::uint64_t kEpochCheckBit = std::uint64_t{1} << 63;
 
   void request_confirmation(const StripeOperation& operation, const MemberLink& replica);
-  MemberLink* choose_member(const MemberLink* excluded_link, bool avoids_backlog = false) const;
+  // Returns the best member among `slots` that can get a check, or null.
+  MemberLink* choose_member(SlotSet slots, bool avoids_backlog) const;
   void check_once(MemberLink& link, const StripeOperation& operation);
   void send_check(MemberLink& link, const StripeOperation& operation);
   void record_answer(MemberLink& link, std::uint64_t read_count);

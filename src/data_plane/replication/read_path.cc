@@ -76,23 +76,29 @@ bool ReadPath::start_next() {
 }
 
 void ReadPath::hedge_late_reads() {
-  const bool is_first_late = is_late(group_.get_link(0));
-  if (is_first_late == is_late(group_.get_link(1))) {
+  const SlotSet replica_slots = group_.get_layout().get_replicas();
+  const SlotSet late_slots = group_.filter_slots(replica_slots, is_late);
+  if (late_slots.empty()) return;
+  if (late_slots == replica_slots) {
     // No event follows the end of kLate.
-    if (std::min(group_.get_link(0).get_health(), group_.get_link(1).get_health()) ==
-            Health::kLate &&
-        !is_idle())
+    const auto is_only_late = [](const MemberLink& link) {
+      return link.get_health() == Health::kLate;
+    };
+    if (!group_.filter_slots(late_slots, is_only_late).empty() && !is_idle())
       group_.schedule_step(group_.get_time() + kHedgeRetryInterval);
     return;
   }
-  MemberLink& replica = group_.get_link(is_first_late ? 1 : 0);
   for (std::uint32_t request_id = 0; request_id < in_flight_.size(); ++request_id) {
-    const auto& [operation, unanswered_slots] = in_flight_[request_id];
-    if (operation == nullptr || !operation->is_conforming() || unanswered_slots[replica.slot])
+    StripeOperation* const operation = in_flight_[request_id].operation;
+    if (operation == nullptr || !operation->is_conforming() ||
+        !(in_flight_[request_id].unanswered_slots - late_slots).empty())
       continue;
-    if (can_serve(replica, *operation) && budget_.take_messages(1)) {
+    const SlotSet hedge_slots =
+        group_.filter_slots(replica_slots - late_slots,
+                            [&](const MemberLink& link) { return can_serve(link, *operation); });
+    if (!hedge_slots.empty() && budget_.take_messages(1)) {
       ++hedge_count_;
-      send_read(replica, request_id);
+      send_read(group_.get_link(hedge_slots.front()), request_id);
       confirmer_.record_hedge(*operation);
     }
   }
@@ -100,12 +106,12 @@ void ReadPath::hedge_late_reads() {
 
 bool ReadPath::is_waiting_for(std::uint32_t slot) const {
   return std::ranges::any_of(in_flight_, [&](const SentRead& read) {
-    return read.operation != nullptr && read.unanswered_slots == 1U << slot;
+    return read.operation != nullptr && read.unanswered_slots == SlotSet{slot};
   });
 }
 
 void ReadPath::send_read(MemberLink& replica, std::uint32_t request_id) {
-  in_flight_[request_id].unanswered_slots.set(replica.slot);
+  in_flight_[request_id].unanswered_slots.insert(replica.slot);
   StripeOperation& operation = *in_flight_[request_id].operation;
   send_request(replica, operation, {.request_id = request_id});
 }
@@ -128,17 +134,22 @@ void ReadPath::send_request(MemberLink& link, StripeOperation& operation,
 }
 
 bool ReadPath::can_serve(const MemberLink& replica, const StripeOperation& operation) const {
-  return group_.get_pair().contains(replica.slot) && replica.is_current &&
-         (operation.corrupt_slot_mask_ >> replica.slot & 1) == 0 &&
+  return group_.get_quorum().contains(replica.slot) && replica.is_current &&
+         !operation.corrupt_slots_.contains(replica.slot) &&
          replica.channel.admits_request(operation.priority, operation.write.extent.block_count,
                                         operation.is_reserved);
 }
 
 // Equal replicas alternate.
 MemberLink* ReadPath::choose_replica(const StripeOperation& operation) {
-  preferred_slot_ ^= 1;
+  const std::uint32_t copy_count = group_.get_layout().get_copy_count();
+  const auto get_next_slot = [&](std::uint32_t slot) {
+    return slot + 1 == copy_count ? 0 : slot + 1;
+  };
+  preferred_slot_ = get_next_slot(preferred_slot_);
   MemberLink* best = nullptr;
-  for (const std::uint32_t slot : {preferred_slot_, preferred_slot_ ^ 1}) {
+  for (std::uint32_t count = 0, slot = preferred_slot_; count < copy_count;
+       ++count, slot = get_next_slot(slot)) {
     MemberLink& link = group_.get_link(slot);
     if (can_serve(link, operation) &&
         (best == nullptr || is_better_replica(operation, link, *best)))
@@ -149,12 +160,13 @@ MemberLink* ReadPath::choose_replica(const StripeOperation& operation) {
 
 bool ReadPath::handle_reply(MemberLink& link, const wire::Frame& frame) {
   const wire::FrameHeader& header = frame.header;
-  if (link.slot >= wire::kWitnessSlot || header.request_id >= in_flight_.size()) return false;
+  if (header.request_id >= in_flight_.size()) return false;
   SentRead& read = in_flight_[header.request_id];
-  if (!read.unanswered_slots[link.slot]) return false;
+  if (!read.unanswered_slots.contains(link.slot)) return false;
   if (read.operation != nullptr && !handle_first_reply(*read.operation, link, frame)) return false;
   read.operation = nullptr;
-  if (read.unanswered_slots.reset(link.slot).none()) free_ids_.push_back(header.request_id);
+  read.unanswered_slots.erase(link.slot);
+  if (read.unanswered_slots.empty()) free_ids_.push_back(header.request_id);
   return true;
 }
 
@@ -173,7 +185,7 @@ bool ReadPath::handle_first_reply(StripeOperation& operation, MemberLink& link,
       operation.repair_round_.reset();
     handle_corruption(operation, link);
   } else {
-    operation.corrupt_slot_mask_ = 0;
+    operation.corrupt_slots_ = {};
     operation.reply_member_id = link.member_id;
     operation.shard_times = header.shard_times;
     if (operation.is_conforming() && header.data_block_count > 0)
@@ -191,11 +203,11 @@ void ReadPath::complete_read(StripeOperation& operation, StatusCode code, qos::P
 
 void ReadPath::handle_corruption(StripeOperation& operation, const MemberLink& link) {
   group_.schedule_step(group_.get_time());
-  operation.corrupt_slot_mask_ |= 1U << link.slot;
-  if (group_.get_pair().is_clean() && operation.corrupt_slot_mask_ != 0b11) {
+  operation.corrupt_slots_.insert(link.slot);
+  if (!(group_.get_quorum().get_replicas() - operation.corrupt_slots_).empty()) {
     return queued_.push_front(operation);
   }
-  operation.corrupt_slot_mask_ = 0;
+  operation.corrupt_slots_ = {};
   if (repair_.is_waiting_for_origin()) operation.repair_round_.reset();
   const BlockRepair::RoundNumber round =
       operation.repair_round_.value_or(repair_.get_round_number());
@@ -212,8 +224,8 @@ void ReadPath::retry_in_flight() {
   }
   in_flight_.clear();
   free_ids_.clear();
-  // The next pair may not contain the replica that a read has yet to try.
-  for (StripeOperation& operation : queued_) operation.corrupt_slot_mask_ = 0;
+  // The next quorum may not contain the replica that a read has yet to try.
+  for (StripeOperation& operation : queued_) operation.corrupt_slots_ = {};
 }
 
 void ReadPath::retry_corrupt() { queued_.splice(queued_.begin(), awaiting_repair_); }

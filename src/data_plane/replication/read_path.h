@@ -1,7 +1,7 @@
 #pragma once
 
 #include <algorithm>
-#include <bitset>
+
 #include <vector>
 
 #include "data_plane/replication/hedge_budget.h"
@@ -36,7 +36,7 @@ class ReadPath {
   // Sends the first queued read if it can, and returns whether it did. During a view change, only a
   // replica that has every settled write gets reads.
   bool start_next();
-  // Also sends the conforming reads that wait for a late replica to the other one.
+  // Also sends the conforming reads that wait for a late replica to another one.
   void hedge_late_reads();
   std::uint64_t get_hedge_count() const { return hedge_count_; }
   // Requires a reply in the current view. Returns false if a working member does not give it.
@@ -56,7 +56,7 @@ class ReadPath {
  private:
   struct SentRead {
     StripeOperation* operation = nullptr;  // The first reply sets it to null.
-    std::bitset<2> unanswered_slots;
+    SlotSet unanswered_slots;
   };
 
   void send_read(MemberLink& replica, std::uint32_t request_id);

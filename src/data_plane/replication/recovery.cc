@@ -1,6 +1,7 @@
 #include "data_plane/replication/recovery.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "data_plane/wire/corruption_id.h"
 
@@ -20,70 +21,111 @@ constexpr std::uint64_t kShortSyncBlockCount = 64;
 // If syncs do not get shorter, try the view change anyway: the holder abandons a slow one.
 constexpr std::uint32_t kSyncCountMax = 16;
 
-// A member that is catching up paces the writes, so it may be slow only if the pair is no better.
+// A member that is catching up paces the writes, so it may be slow only if the quorum is no better.
 bool can_sync(const StripeGroup& group, const MemberLink& link) {
   return link.is_available() &&
-         (!link.is_slow() || group.count_defects(group.get_pair()).recently_slow_count > 0);
+         (!link.is_slow() || group.count_defects(group.get_quorum()).recently_slow_count > 0);
 }
 
 }  // namespace
 
-std::optional<Pair> Recovery::restore_redundancy() {
+std::optional<Quorum> Recovery::restore_redundancy() {
   if (target_ != nullptr && !can_sync(group_, *target_)) abandon_sync();
-  if (group_.is_swap_requested()) return rejoin_during_swap();
-
   const wire::Capability& capability = group_.get_grant().capability;
-  const Pair pair = group_.get_pair();
+  const std::uint32_t replaced_slot = capability.replaced_slot;
+  SlotSet stale_slots = list_stale_slots();
+  // A member that is being replaced stays out, but one that has failed since the request returns.
+  if (group_.is_swap_requested()) return rejoin_member(stale_slots.without(replaced_slot));
+
+  const Quorum quorum = group_.get_quorum();
   const std::optional<std::uint32_t> avoided_slot = group_.get_grant().avoided_slot;
-  if (capability.has_candidate() && can_sync(group_, group_.get_link(wire::kCandidateSlot))) {
-    if (capability.replaced_slot == wire::kWitnessSlot) {
-      if (pair.is_clean()) replace_witness();
-    } else if ((pair.is_clean() && !avoided_slot) ||
-               pair.excluded_slot == capability.replaced_slot) {
-      return replace_replica(capability.replaced_slot);
+  // Writes wait for a full witness that the quorum needs, and only a rejoin empties it.
+  const SlotSet full_slots = group_.filter_slots(quorum.get_witnesses(), &MemberLink::is_full);
+  if (!full_slots.empty()) {
+    if (const auto smaller = exclude_member(full_slots.front())) return smaller;
+  } else if (avoided_slot) {
+    stale_slots.erase(*avoided_slot);
+    if (target_ != nullptr && target_->slot == avoided_slot) abandon_sync();
+  }
+
+  if (capability.has_candidate() && can_sync(group_, group_.get_link(kCandidateSlot))) {
+    if (group_.get_layout().is_witness(replaced_slot)) {
+      if (const auto smaller = exclude_member(replaced_slot)) return smaller;
+      if (!quorum.contains(replaced_slot)) replace_witness();
+      stale_slots.erase(replaced_slot);
+    } else if (may_replace_replica(replaced_slot, stale_slots)) {
+      return replace_replica(replaced_slot);
     }
   }
-  if (pair.is_clean()) return avoided_slot ? exclude_member(*avoided_slot) : std::nullopt;
-  // Writes wait for a full witness, which only a rejoin empties.
-  if (pair.excluded_slot == avoided_slot && !group_.get_link(wire::kWitnessSlot).is_full) {
-    if (target_ != nullptr) abandon_sync();
-    return std::nullopt;
+  if (avoided_slot) {
+    const SlotSet witness_slots = group_.filter_slots(
+        group_.get_layout().get_witnesses(),
+        [&](const MemberLink& witness) { return can_sync(group_, witness) && !witness.is_full; });
+    if (const auto other = exclude_member(*avoided_slot, witness_slots)) return other;
   }
-  return rejoin_replica(group_.get_link(pair.excluded_slot));
+  return rejoin_member(stale_slots);
 }
 
-// A replica that is being replaced stays out, but one that has failed since the request returns.
-std::optional<Pair> Recovery::rejoin_during_swap() {
-  const Pair pair = group_.get_pair();
-  if (pair.is_clean() || !pair.is_joint) return std::nullopt;
-  return rejoin_replica(group_.get_link(pair.excluded_slot));
+SlotSet Recovery::list_stale_slots() const {
+  const Quorum quorum = group_.get_quorum();
+  if (quorum.is_clean()) return {};
+  return group_.filter_slots(quorum.get_excluded_members(), [](const MemberLink& link) {
+    return !link.is_witness || !link.is_full;
+  });
 }
 
-std::optional<Pair> Recovery::exclude_member(std::uint32_t slot) const {
-  const MemberLink& witness = group_.get_link(wire::kWitnessSlot);
-  if (slot == wire::kWitnessSlot || !can_sync(group_, witness) || witness.is_full)
-    return std::nullopt;
-  return group_.make_pair(slot);
+MemberLink* Recovery::find_rejoining_member(SlotSet slots) const {
+  slots = group_.filter_slots(slots, std::bind_front(can_sync, std::cref(group_)));
+  if (slots.empty()) return nullptr;
+  return target_ != nullptr && slots.contains(target_->slot) ? target_
+                                                             : &group_.get_link(slots.front());
+}
+
+std::uint32_t Recovery::choose_source_slot(std::uint32_t slot) const {
+  return std::ranges::min(
+      group_.get_quorum().get_replicas().without(slot), {},
+      [&](std::uint32_t option) { return group_.get_link(option).has_corrupt_blocks; });
+}
+
+std::optional<Quorum> Recovery::exclude_member(std::uint32_t slot, SlotSet witness_slots) const {
+  const Quorum quorum = group_.get_quorum();
+  if (!quorum.contains(slot)) return std::nullopt;
+  const SlotSet slots =
+      quorum.get_members().without(slot) | (quorum.is_clean() ? witness_slots : SlotSet{});
+  if (!group_.get_layout().is_majority(slots)) return std::nullopt;
+  return group_.make_quorum(slots);
 }
 
 // A witness needs no sync. But until its first promise is durable, a crash removes it from its
 // disk, and only the controller's records could create it again.
 void Recovery::replace_witness() {
-  MemberLink& candidate = group_.get_link(wire::kCandidateSlot);
+  MemberLink& candidate = group_.get_link(kCandidateSlot);
   candidate.has_promised() ? group_.request_swap() : group_.send_renewal(candidate);
 }
 
-std::optional<Pair> Recovery::replace_replica(std::uint32_t replaced_slot) {
-  const std::uint32_t source_slot = 1 - replaced_slot;
-  if (!continue_sync(group_.get_link(wire::kCandidateSlot), source_slot)) return std::nullopt;
+// The rejoin of another member is shorter, so it goes first. It does not interrupt the candidate,
+// because it may fail each time.
+bool Recovery::may_replace_replica(std::uint32_t replaced_slot, SlotSet stale_slots) const {
+  const Quorum quorum = group_.get_quorum();
+  if (quorum.contains(replaced_slot) &&
+      (group_.get_grant().avoided_slot ||
+       !exclude_member(replaced_slot, group_.get_layout().get_witnesses())))
+    return false;
+  return target_ == &group_.get_link(kCandidateSlot) ||
+         find_rejoining_member(stale_slots.without(replaced_slot)) == nullptr;
+}
+
+std::optional<Quorum> Recovery::replace_replica(std::uint32_t replaced_slot) {
+  const std::uint32_t source_slot = choose_source_slot(replaced_slot);
+  if (!continue_sync(group_.get_link(kCandidateSlot), source_slot)) return std::nullopt;
   // The swap deletes the replaced member, which may have the only good copy of a block.
-  if (group_.get_link(source_slot).has_corrupt_blocks && !repair_.is_exhausted(sync_round_))
+  if (group_.get_link(source_slot_).has_corrupt_blocks && !repair_.is_exhausted(sync_round_))
     return std::nullopt;
-  if (group_.get_pair().is_clean()) {
-    if (group_.get_link(wire::kWitnessSlot).is_available()) {
-      return group_.make_pair(replaced_slot);
-    }
-  } else if (synced_through_ >= swap_sequence_min_) {
+  if (group_.get_quorum().contains(replaced_slot)) {
+    return exclude_member(replaced_slot, group_.filter_slots(group_.get_layout().get_witnesses(),
+                                                             &MemberLink::is_available));
+  }
+  if (synced_through_ >= swap_sequence_min_) {
     group_.request_swap();
   } else {
     start_next_sync(source_slot);
@@ -91,20 +133,23 @@ std::optional<Pair> Recovery::replace_replica(std::uint32_t replaced_slot) {
   return std::nullopt;
 }
 
-std::optional<Pair> Recovery::rejoin_replica(MemberLink& replica) {
-  const std::uint32_t source_slot = 1 - replica.slot;
-  if (!can_sync(group_, replica)) return std::nullopt;
+std::optional<Quorum> Recovery::rejoin_member(SlotSet stale_slots) {
+  MemberLink* const member = find_rejoining_member(stale_slots);
+  if (member == nullptr) return std::nullopt;
+  const std::uint32_t source_slot = choose_source_slot(member->slot);
+  const SlotSet quorum_slots = group_.get_quorum().get_members();
   // Its stale tail may occupy the space. Member::discard_stale_tail needs a view_id between the
   // replica's accepted one and the present one, which repeating the view provides.
   if (is_sync_refused_ && repeated_view_id_ != group_.get_view_id()) {
     repeated_view_id_ = get_successor(group_.get_view_id());
-    return group_.make_pair(replica.slot);
+    return group_.make_quorum(quorum_slots);
   }
-  if (std::exchange(is_sync_refused_, false)) group_.send_renewal(replica, wire::kFlagExcluded);
-  if (!continue_sync(replica, source_slot)) return std::nullopt;
+  if (std::exchange(is_sync_refused_, false)) group_.send_renewal(*member, wire::kFlagExcluded);
+  if (!continue_sync(*member, source_slot)) return std::nullopt;
   const bool is_short = last_sync_.listed_extent_count <= kShortSyncExtentCount &&
                         last_sync_.pulled_block_count <= kShortSyncBlockCount;
-  if (is_short || sync_count_ >= kSyncCountMax) return group_.make_pair(wire::kWitnessSlot);
+  if (is_short || sync_count_ >= kSyncCountMax)
+    return group_.make_quorum(quorum_slots.with(member->slot));
   start_next_sync(source_slot);
   return std::nullopt;
 }
@@ -148,7 +193,7 @@ void Recovery::send_sync(MemberLink& target, std::uint32_t source_slot, std::uin
 }
 
 const ForwardTracker* Recovery::find_complete_forwards(const MemberLink& link) const {
-  const bool is_complete = &link == target_ && link.slot < wire::kWitnessSlot && !is_syncing_ &&
+  const bool is_complete = &link == target_ && link.slot != kCandidateSlot && !is_syncing_ &&
                            synced_through_ >= forwards_.get_stored_range().after_sequence;
   return is_complete ? &forwards_ : nullptr;
 }
@@ -189,7 +234,7 @@ bool Recovery::handle_sync_reply(const wire::Frame& frame) {
   }
   is_syncing_ = false;
   is_sync_refused_ = frame.header.result == wire::Result::kNoSpace && target_ != nullptr &&
-                     target_->slot != wire::kCandidateSlot;
+                     group_.get_layout().is_replica(target_->slot);
   if (frame.header.result != wire::Result::kOk) {
     abandon_sync();
   } else if (target_ != nullptr) {

@@ -9,14 +9,14 @@
 
 namespace keel::replication {
 
-// Returns a stripe to full redundancy while it serves I/O: has a stale replica or a candidate sync
+// Returns a stripe to full redundancy while it serves I/O: has a stale member or a candidate sync
 // until little is left, and then asks for the view change or the swap that completes the recovery.
 class Recovery {
  public:
   Recovery(StripeGroup& group, BlockRepair& repair) : group_(group), repair_(repair) {}
 
-  // Call it only in an accepted view. Returns a pair to propose, if any.
-  std::optional<Pair> restore_redundancy();
+  // Call it only in an accepted view. Returns a quorum to propose, if any.
+  std::optional<Quorum> restore_redundancy();
   // Abandons the sync in progress, after a change of the view or the membership.
   void abandon_sync();
   void handle_accepted_view() { swap_sequence_min_ = group_.get_settled_through(); }
@@ -30,7 +30,7 @@ class Recovery {
 
   // Returns the member that receives each write once it is settled, or null.
   MemberLink* get_forward_target() const { return target_; }
-  // Returns null unless `link` is a stale replica that has completed a sync, and has stored every
+  // Returns null unless `link` is a stale member that has completed a sync, and has stored every
   // later write except the tracker's unanswered ones.
   const ForwardTracker* find_complete_forwards(const MemberLink& link) const;
   // Call it for each write once it is settled. `snapshots_through` is at least the last marker.
@@ -38,12 +38,19 @@ class Recovery {
   void handle_forward_reply(const MemberLink& link, const wire::FrameHeader& header);
 
  private:
-  std::optional<Pair> rejoin_during_swap();
-  // Returns the pair without `slot`, if the witness can take its writes.
-  std::optional<Pair> exclude_member(std::uint32_t slot) const;
+  // Returns the excluded members that a degraded quorum lacks.
+  SlotSet list_stale_slots() const;
+  // Returns the one of `slots` that is to rejoin next, or null.
+  MemberLink* find_rejoining_member(SlotSet slots) const;
+  // Returns a replica of the quorum from which the member in `slot`, or its candidate, can sync.
+  std::uint32_t choose_source_slot(std::uint32_t slot) const;
+  // Returns the quorum without `slot`, if it has that and enough members remain. A clean quorum
+  // gains the witnesses in `witness_slots`.
+  std::optional<Quorum> exclude_member(std::uint32_t slot, SlotSet witness_slots = {}) const;
   void replace_witness();
-  std::optional<Pair> replace_replica(std::uint32_t replaced_slot);
-  std::optional<Pair> rejoin_replica(MemberLink& replica);
+  bool may_replace_replica(std::uint32_t replaced_slot, SlotSet stale_slots) const;
+  std::optional<Quorum> replace_replica(std::uint32_t replaced_slot);
+  std::optional<Quorum> rejoin_member(SlotSet stale_slots);
   // Keeps a sync of `target` running. Returns false until it has completed one.
   bool continue_sync(MemberLink& target, std::uint32_t source_slot);
   void start_next_sync(std::uint32_t source_slot);
@@ -63,10 +70,11 @@ class Recovery {
   Sequence synced_through_{};
   BlockRepair::RoundNumber sync_round_{};
 
-  bool is_sync_refused_ = false;  // The excluded replica had no space for its last sync.
-  ViewId repeated_view_id_{};     // The view before this one had the same pair.
+  bool is_sync_refused_ = false;  // An excluded replica had no space for its last sync.
+  ViewId repeated_view_id_{};     // The view before this one had the same quorum.
 
-  // Before the swap, a candidate must have synced every write that this view's pair did not store.
+  // Before the swap, a candidate must have synced every write that this view's quorum did not
+  // store.
   Sequence swap_sequence_min_{};
 
   // These three fields describe the latest failure among the blocks that a sync has skipped.

@@ -1,6 +1,7 @@
 #include "data_plane/replication/stripe_group.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "common/base/assert.h"
 #include "data_plane/transport/connection_pool.h"
@@ -26,6 +27,7 @@ StripeGroup::StripeGroup(transport::ConnectionPool& pool, LinkObserver& observer
       timer_(timer),
       counters_(counters),
       view_id_(wire::make_first_view_id(grant.capability.lease_epoch, grant.attach_epoch)),
+      quorum_(grant.capability.get_layout(), grant.capability.get_layout().get_replicas()),
       settled_through_(grant.capability.origin.sequence),
       delta_base_(settled_through_) {
   set_grant(grant);
@@ -41,12 +43,13 @@ void StripeGroup::set_grant(const wire::StripeGrant& grant) {
     for (const auto& link : links_)
       if (link) link->checked_read_count = link->confirmed_read_count = 0;
     // The links change slots, so the replies of a joint view must not count any more.
-    if (pair_.is_joint) propose_view(make_pair(pair_.excluded_slot));
+    if (quorum_.is_joint()) propose_view(make_quorum(quorum_.get_members()));
   }
   grant_ = grant;
   auto old_links = std::move(links_);
-  for (std::uint32_t slot = 0; slot < wire::kSlotCount; ++slot) {
-    if (slot == wire::kCandidateSlot && !grant.capability.has_candidate()) continue;
+  link_slots_ = get_layout().get_members();
+  if (grant.capability.has_candidate()) link_slots_.insert(kCandidateSlot);
+  for (const std::uint32_t slot : link_slots_) {
     const MemberId member_id = grant.capability.members[slot].member_id;
     const auto old_link = std::ranges::find_if(
         old_links, [&](const auto& link) { return link && link->member_id == member_id; });
@@ -55,6 +58,7 @@ void StripeGroup::set_grant(const wire::StripeGrant& grant) {
                        : std::make_unique<MemberLink>(pool_, observer_,
                                                       grant.capability.lease_epoch, member_id);
     links_[slot]->slot = slot;
+    links_[slot]->is_witness = get_layout().is_witness(get_role_slot(*links_[slot]));
     for (const wire::MemberProgress& progress : grant.member_progress)
       if (progress.member_id == member_id) links_[slot]->earlier_progress = progress;
     links_[slot]->absences.clear();
@@ -70,10 +74,11 @@ void StripeGroup::adopt_history(Sequence settled_through, Sequence delta_base) {
   delta_base_ = delta_base;
 }
 
-void StripeGroup::propose_view(Pair pair) {
-  KEEL_ASSERT(pair.is_joint == make_pair(pair.excluded_slot).is_joint);
+void StripeGroup::propose_view(Quorum quorum) {
+  KEEL_ASSERT(get_layout().is_majority(quorum.get_slots()) &&
+              quorum == make_quorum(quorum.get_members()));
   view_id_ = get_successor(view_id_);
-  pair_ = pair;
+  quorum_ = quorum;
   is_view_accepted_ = false;
 }
 
@@ -89,14 +94,14 @@ void StripeGroup::accept_view(Sequence member_delta_base) {
 void StripeGroup::settle_write(Sequence sequence) {
   KEEL_ASSERT(is_view_accepted_ && sequence >= settled_through_);
   settled_through_ = sequence;
-  if (pair_.is_clean()) delta_base_ = sequence;
+  if (quorum_.is_clean()) delta_base_ = sequence;
 }
 
-// Only the member outside the pair is replaced, so that the pair is a majority of the old and of
+// Only a member outside the quorum is replaced, so that the quorum is a majority of the old and of
 // the new membership.
 void StripeGroup::request_swap() {
   KEEL_ASSERT(is_view_accepted_ && grant_.capability.has_candidate() &&
-              pair_.excluded_slot == grant_.capability.replaced_slot);
+              !quorum_.contains(grant_.capability.replaced_slot));
   is_swap_requested_ = true;
 }
 
@@ -121,30 +126,46 @@ void StripeGroup::disconnect() {
   }
 }
 
-Pair StripeGroup::make_pair(std::uint32_t excluded_slot) const {
-  return {excluded_slot, is_swap_requested_ && excluded_slot != grant_.capability.replaced_slot};
+Quorum StripeGroup::make_quorum(SlotSet member_slots) const {
+  const QuorumLayout layout = get_layout();
+  SlotSet slots = Quorum{layout, member_slots}.is_clean() ? layout.get_replicas() : member_slots;
+  if (is_swap_requested_ && slots.contains(grant_.capability.replaced_slot))
+    slots.insert(kCandidateSlot);
+  return {layout, slots};
 }
 
-std::optional<Pair> StripeGroup::choose_pair() const {
-  std::optional<Pair> best;
-  for (const Pair option : {make_pair(wire::kWitnessSlot), make_pair(0), make_pair(1)}) {
-    if (is_usable(option) && (!best || count_defects(option) < count_defects(*best))) best = option;
+// Among equals, it has the most replicas, and then the most witnesses. A witness beyond the
+// majority stays current, so that the next failure needs no sync. See journal/three-copies.md.
+std::optional<Quorum> StripeGroup::choose_quorum() const {
+  const QuorumLayout layout = get_layout();
+  std::optional<Quorum> best;
+  std::tuple<QuorumDefects, std::uint32_t, std::uint32_t> best_rank;
+  for (std::uint32_t mask = 1; mask < layout.get_members().get_mask(); ++mask) {
+    const SlotSet member_slots = layout.get_members() - SlotSet::from_mask(mask);
+    if (!layout.is_majority(member_slots)) continue;
+    const Quorum option = make_quorum(member_slots);
+    if (!is_usable(option)) continue;
+    const std::tuple rank{count_defects(option), option.get_excluded_replicas().size(),
+                          option.get_excluded_members().size()};
+    if (!best || rank < best_rank) {
+      best = option;
+      best_rank = rank;
+    }
   }
   return best;
 }
 
-bool StripeGroup::is_usable(Pair option) const {
+bool StripeGroup::is_usable(Quorum option) const {
   return std::ranges::all_of(option.get_slots(),
                              [&](std::uint32_t slot) { return links_[slot]->is_usable(); });
 }
 
-PairDefects StripeGroup::count_defects(Pair option) const {
-  PairDefects defects;
+QuorumDefects StripeGroup::count_defects(Quorum option) const {
+  QuorumDefects defects;
   for (const std::uint32_t slot : option.get_slots()) {
     const MemberLink& link = *links_[slot];
     // A witness needs only the writes above delta_base_.
-    const bool needs_no_writes =
-        get_role_slot(link) == wire::kWitnessSlot && delta_base_ == settled_through_;
+    const bool needs_no_writes = link.is_witness && delta_base_ == settled_through_;
     defects.silent_count += link.get_health() >= Health::kSilent ? 1 : 0;
     defects.unhealthy_count += link.is_healthy() ? 0 : 1;
     defects.stale_count += link.is_current || needs_no_writes ? 0 : 1;
@@ -155,13 +176,18 @@ PairDefects StripeGroup::count_defects(Pair option) const {
 }
 
 void StripeGroup::detect_slow_links() {
-  const std::span links{links_.data(), get_link_count()};
-  for (const auto& link : links) {
-    const auto is_far_quicker = [&](const auto& other) {
-      return other == link ||
-             kSlowLinkDelayFactor * other->channel.get_delay() < link->channel.get_delay();
+  for (const std::uint32_t slot : link_slots_) {
+    MemberLink* const link = links_[slot].get();
+    const auto is_far_quicker = [&](const MemberLink& other) {
+      return kSlowLinkDelayFactor * other.channel.get_delay() < link->channel.get_delay();
     };
-    if (link->channel.is_delayed() && std::ranges::all_of(links, is_far_quicker))
+    // With three copies, two links may be slow at once.
+    const auto has_quicker_quorum = [&] {
+      const SlotSet other_slots = link_slots_.without(slot);
+      return (other_slots - filter_slots(other_slots, is_far_quicker)).size() <=
+             get_layout().get_copy_count() - kCopyCountMin;
+    };
+    if (link->channel.is_delayed() && has_quicker_quorum())
       link->slow_link_end = get_time() + kSlowLinkTime;
     if (get_time() < link->slow_link_end) schedule_step(link->slow_link_end);
   }

@@ -2,48 +2,24 @@
 
 #include <array>
 #include <compare>
+#include <functional>
 #include <memory>
 #include <optional>
-#include <span>
 
 #include "data_plane/replication/member_link.h"
 #include "data_plane/wire/lease.h"
 
 namespace keel::replication {
 
-// An acknowledgement pair, named by the member that it leaves out.
-struct Pair {
-  std::uint32_t excluded_slot = wire::kWitnessSlot;
-  // One slot of the pair may already belong to the candidate, so a view needs both the candidate
-  // and the member that it replaces. It is then a majority of the old and of the new membership.
-  bool is_joint = false;
-
-  bool is_clean() const { return excluded_slot == wire::kWitnessSlot; }
-  bool contains(std::uint32_t slot) const {
-    return slot == wire::kCandidateSlot ? is_joint : slot != excluded_slot;
-  }
-  // The first slot is always that of a replica.
-  std::span<const std::uint32_t> get_slots() const {
-    return std::span{kSlots[excluded_slot]}.first(is_joint ? 3 : 2);
-  }
-  std::uint32_t get_partner(std::uint32_t slot) const { return 0 + 1 + 2 - slot - excluded_slot; }
-
- private:
-  static constexpr std::array<std::array<std::uint32_t, 3>, wire::kMemberCount> kSlots{
-      {{1, wire::kWitnessSlot, wire::kCandidateSlot},
-       {0, wire::kWitnessSlot, wire::kCandidateSlot},
-       {0, 1, wire::kCandidateSlot}}};
-};
-
-// Counts the members of a pair that have each defect, from the worst defect to the mildest.
-struct PairDefects {
+// Counts the members of a quorum that have each defect, from the worst defect to the mildest.
+struct QuorumDefects {
   unsigned silent_count = 0;     // Health::kSilent or worse.
   unsigned unhealthy_count = 0;  // Health::kHungMedia or worse.
   unsigned stale_count = 0;      // The member needs a sync before it accepts a view.
   unsigned recently_slow_count = 0;
   unsigned slow_count = 0;
 
-  auto operator<=>(const PairDefects&) const = default;
+  auto operator<=>(const QuorumDefects&) const = default;
 };
 
 // The holder's links to the members of one stripe, and the state that every message to them
@@ -63,10 +39,11 @@ class StripeGroup {
   void set_grant(const wire::StripeGrant& grant);
 
   ViewId get_view_id() const { return view_id_; }
-  Pair get_pair() const { return pair_; }
+  QuorumLayout get_layout() const { return quorum_.get_layout(); }
+  Quorum get_quorum() const { return quorum_; }
   Sequence get_settled_through() const { return settled_through_; }
   Sequence get_delta_base() const { return delta_base_; }
-  // A view of this lease has been accepted, so its pair has the history of all earlier leases.
+  // A view of this lease has been accepted, so its quorum has the history of all earlier leases.
   bool has_served() const { return has_served_; }
   // The controller may swap the candidate in at any time, until a grant with a new
   // membership_version says whether it has.
@@ -74,7 +51,7 @@ class StripeGroup {
 
   // Only these transitions and set_grant change that state. Each asserts its precondition.
   void adopt_history(Sequence settled_through, Sequence delta_base);
-  void propose_view(Pair pair);
+  void propose_view(Quorum quorum);
   // `member_delta_base` is the highest delta_base in the replies that accepted the view.
   void accept_view(Sequence member_delta_base);
   void settle_write(Sequence sequence);
@@ -85,21 +62,26 @@ class StripeGroup {
   void connect();
   void disconnect();
 
-  std::uint32_t get_link_count() const {
-    return grant_.capability.has_candidate() ? wire::kSlotCount : wire::kMemberCount;
-  }
+  // Returns the slots of the members and of any candidate.
+  SlotSet get_link_slots() const { return link_slots_; }
   MemberLink& get_link(std::uint32_t slot) const { return *links_[slot]; }
+  // Returns those of `slots` whose link satisfies `predicate`.
+  SlotSet filter_slots(SlotSet slots, auto&& predicate) const {
+    return slots.filter([&](std::uint32_t slot) { return std::invoke(predicate, get_link(slot)); });
+  }
   // Returns the slot whose role `link` has: for the candidate, the slot that it replaces.
   std::uint32_t get_role_slot(const MemberLink& link) const {
-    return link.slot == wire::kCandidateSlot ? grant_.capability.replaced_slot : link.slot;
+    return link.slot == kCandidateSlot ? grant_.capability.replaced_slot : link.slot;
   }
 
-  // Returns the pair without `excluded_slot`, which is joint if an unanswered swap requires it.
-  Pair make_pair(std::uint32_t excluded_slot) const;
-  // Returns the usable pair with the fewest defects.
-  std::optional<Pair> choose_pair() const;
-  bool is_usable(Pair option) const;
-  PairDefects count_defects(Pair option) const;
+  // Returns the quorum of `member_slots`, which is joint if an unanswered swap requires it. It
+  // omits the witnesses if it has all replicas.
+  Quorum make_quorum(SlotSet member_slots) const;
+  Quorum make_clean_quorum() const { return make_quorum(get_layout().get_replicas()); }
+  // Returns the usable quorum with the fewest defects.
+  std::optional<Quorum> choose_quorum() const;
+  bool is_usable(Quorum option) const;
+  QuorumDefects count_defects(Quorum option) const;
 
   // Rates a member as slow for a while if its connection is delayed far more than the others'.
   void detect_slow_links();
@@ -121,12 +103,13 @@ class StripeGroup {
   LinkObserver& observer_;
   Timer& timer_;
   const qos::ServiceCounters& counters_;
-  std::array<std::unique_ptr<MemberLink>, wire::kSlotCount> links_;
+  std::array<std::unique_ptr<MemberLink>, kSlotCount> links_;
+  SlotSet link_slots_;
   bool is_connected_ = false;
   wire::StripeGrant grant_;
 
   ViewId view_id_;
-  Pair pair_;
+  Quorum quorum_;
   bool is_view_accepted_ = false;
   bool has_served_ = false;
   Sequence settled_through_;

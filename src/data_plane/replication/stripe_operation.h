@@ -68,8 +68,9 @@ class StripeOperation : public ListNode<StripeOperation> {
   // While an answered read waits for its confirmation: when to ask all members, and its phase.
   TimePoint check_deadline_;
   qos::Phase phase_ = qos::Phase::kWeight;
-  std::uint8_t corrupt_slot_mask_ = 0;
-  std::array<wire::CorruptionId, 2> corruption_ids_{};  // Each replica reported this last.
+  SlotSet corrupt_slots_;
+  std::array<wire::CorruptionId, kCopyCountMax>
+      corruption_ids_{};  // Each replica reported this last.
   std::optional<BlockRepair::RoundNumber> repair_round_;
 };
 

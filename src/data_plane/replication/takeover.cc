@@ -5,8 +5,8 @@
 namespace keel::replication {
 namespace {
 
-// Two trusted promises suffice, but the third tells which member needs no sync.
-constexpr Duration kThirdPromiseTimeout = 200ms;
+// A trusted majority suffices, but the remaining promises tell which members need no sync.
+constexpr Duration kRemainingPromiseTimeout = 200ms;
 constexpr Duration kRetryDelay = 100ms;
 
 }  // namespace
@@ -35,7 +35,7 @@ std::optional<std::vector<Write>> Takeover::recover_history() {
   if (!read_tail(history)) return std::nullopt;
 
   group_.adopt_history(history.settled_through, history.delta_base);
-  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+  for (const std::uint32_t slot : group_.get_layout().get_members()) {
     const auto& promise = members_[slot].promise;
     // A member whose disk hangs has answered the open before it was abandoned.
     if (!promise) group_.get_link(slot).check_absences();
@@ -47,7 +47,7 @@ std::optional<std::vector<Write>> Takeover::recover_history() {
 }
 
 void Takeover::request_promises() {
-  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+  for (const std::uint32_t slot : group_.get_layout().get_members()) {
     MemberLink& link = group_.get_link(slot);
     MemberProgress& member = members_[slot];
     if (member.promise || member.is_waiting || !link.is_usable()) continue;
@@ -56,44 +56,48 @@ void Takeover::request_promises() {
   }
 }
 
-const MemberLink* Takeover::find_absent_link() const {
-  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
-    if (!members_[slot].promise) return &group_.get_link(slot);
-  return nullptr;
+SlotSet Takeover::get_promised_slots() const {
+  return group_.get_layout().get_members().filter(
+      [&](std::uint32_t slot) { return members_[slot].promise.has_value(); });
 }
 
 bool Takeover::has_enough_promises() {
-  const auto promise_count = std::ranges::count_if(
-      members_, [](const MemberProgress& member) { return member.promise.has_value(); });
-  if (promise_count < 2) return false;
-  const MemberLink* const absent_link = find_absent_link();
-  if (absent_link == nullptr) return true;
-  third_promise_deadline_ =
-      std::min(third_promise_deadline_, group_.get_time() + kThirdPromiseTimeout);
-  if (absent_link->is_healthy() && group_.get_time() < third_promise_deadline_) {
-    group_.schedule_step(third_promise_deadline_);
+  if (!group_.get_layout().is_majority(get_promised_slots())) return false;
+  if (get_absent_slots().empty()) return true;
+  remaining_promise_deadline_ =
+      std::min(remaining_promise_deadline_, group_.get_time() + kRemainingPromiseTimeout);
+  if (!group_.filter_slots(get_absent_slots(), &MemberLink::is_healthy).empty() &&
+      group_.get_time() < remaining_promise_deadline_) {
+    group_.schedule_step(remaining_promise_deadline_);
     return false;
   }
-  return can_trust_others(*absent_link) || request_abandonment(*absent_link);
+  return can_trust_promises(get_promised_slots()) || request_abandonment();
 }
 
 // A store that has lost the end of its log, or that runs from an image, looks as it did after an
-// earlier crash. Its last writes may then be on the member of `link` alone.
-bool Takeover::can_trust_others(const MemberLink& link) const {
+// earlier crash. A bare majority may have only that store in common with the last quorum. One more
+// promise makes two, so a write is then left out only if two stores have lost it.
+bool Takeover::can_trust_promises(SlotSet slots) const {
+  const QuorumLayout layout = group_.get_layout();
   const wire::StripeGrant& grant = group_.get_grant();
-  if (grant.is_progress_complete || grant.capability.is_read_only != 0) return true;
-  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
-    if (slot != link.slot && !members_[slot].promise->is_confirmed) return false;
-  return true;
+  if (slots.size() > layout.get_copy_count()) return true;
+  const bool trusts_all = grant.is_progress_complete || grant.capability.is_read_only != 0;
+  return layout.is_majority(slots.filter(
+      [&](std::uint32_t slot) { return trusts_all || members_[slot].promise->is_confirmed; }));
 }
 
-bool Takeover::request_abandonment(const MemberLink& link) {
+// The report names one absent member at a time.
+bool Takeover::request_abandonment() {
   const LeaseEpoch lease_epoch = group_.get_grant().capability.lease_epoch;
   awaited_member_.reset();
-  if (std::ranges::count(link.absences, lease_epoch, &wire::AbsentMember::lease_epoch) > 0)
-    return true;
+  const SlotSet awaited_slots =
+      group_.filter_slots(get_absent_slots(), [&](const MemberLink& link) {
+        return std::ranges::count(link.absences, lease_epoch, &wire::AbsentMember::lease_epoch) ==
+               0;
+      });
+  if (awaited_slots.empty()) return true;
   const History history = choose_history();
-  awaited_member_ = {link.member_id, lease_epoch,
+  awaited_member_ = {group_.get_link(awaited_slots.front()).member_id, lease_epoch,
                      history.tail.empty() ? history.settled_through : history.tail.back().sequence};
   return false;
 }
@@ -149,7 +153,7 @@ bool Takeover::read_tail(History& history) {
 Takeover::TailStep Takeover::request_tail_write(const Extent& extent) {
   std::vector<ViewId> unreadable_view_ids;
   MemberLink* source = nullptr;
-  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+  for (const std::uint32_t slot : group_.get_layout().get_members()) {
     const MemberProgress& member = members_[slot];
     if (!member.promise || !member.promise->has_in_tail(extent.sequence)) continue;
     MemberLink& link = group_.get_link(slot);
@@ -160,7 +164,6 @@ Takeover::TailStep Takeover::request_tail_write(const Extent& extent) {
       source = &link;
     }
   }
-  const MemberLink* const absent_link = find_absent_link();
   if (source != nullptr) {
     if (!source->is_usable() || source->get_health() >= Health::kSilent) return TailStep::kRestart;
     if (!std::exchange(members_[source->slot].is_waiting, true)) {
@@ -169,22 +172,24 @@ Takeover::TailStep Takeover::request_tail_write(const Extent& extent) {
                                     .request_id = to_integer(extent.sequence)});
     }
     // A member whose disk hangs is not asked for its promise again while it owes this reply.
-    const bool is_dispensable = absent_link == nullptr && can_trust_others(*source);
+    const bool is_dispensable = can_trust_promises(get_promised_slots().without(source->slot));
     return !source->is_healthy() && is_dispensable ? TailStep::kRestart : TailStep::kWait;
   }
-  // A write that only one of all three members has was never acknowledged, nor were later ones.
-  if (absent_link == nullptr)
-    return unreadable_view_ids.size() == 1 ? TailStep::kDrop : TailStep::kSettle;
-  const bool is_stored_by_pair =
-      unreadable_view_ids.size() == 2 && unreadable_view_ids[0] == unreadable_view_ids[1];
-  return is_stored_by_pair || request_abandonment(*absent_link) ? TailStep::kSettle
-                                                                : TailStep::kRestart;
+  // A write that no majority can have was never acknowledged, nor were later ones.
+  const std::uint32_t copy_count = group_.get_layout().get_copy_count();
+  const SlotSet absent_slots = get_absent_slots();
+  if (unreadable_view_ids.size() + absent_slots.size() < copy_count) return TailStep::kDrop;
+  const bool is_stored_by_quorum = std::ranges::any_of(unreadable_view_ids, [&](ViewId view_id) {
+    return std::ranges::count(unreadable_view_ids, view_id) >= copy_count;
+  });
+  return absent_slots.empty() || is_stored_by_quorum || request_abandonment() ? TailStep::kSettle
+                                                                              : TailStep::kRestart;
 }
 
 void Takeover::restart() {
   for (MemberProgress& member : members_) member = {.is_waiting = member.is_waiting};
   history_.reset();
-  third_promise_deadline_ = kNever;
+  remaining_promise_deadline_ = kNever;
   retry_time_ = group_.get_time() + kRetryDelay;
   group_.schedule_step(retry_time_);
 }
@@ -231,7 +236,7 @@ void Takeover::handle_tail_write(MemberLink& link, const wire::Frame& frame, His
 }
 
 void Takeover::handle_reset(const MemberLink& link) {
-  if (link.slot < wire::kMemberCount) members_[link.slot].is_waiting = false;
+  if (link.slot != kCandidateSlot) members_[link.slot].is_waiting = false;
 }
 
 }  // namespace keel::replication

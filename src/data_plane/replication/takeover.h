@@ -9,8 +9,7 @@
 namespace keel::replication {
 
 // Fences the previous holder of a stripe and recovers its history: collects promises from at least
-// two members, and reads the writes that may have been acknowledged but are not known to be
-// settled.
+// a majority, and reads the writes that may have been acknowledged but are not known to be settled.
 class Takeover {
  public:
   Takeover(StripeGroup& group, BufferPool& buffer_pool)
@@ -19,7 +18,7 @@ class Takeover {
   // Once the history is recovered, stores it in the group and returns the unsettled writes.
   std::optional<std::vector<Write>> recover_history();
 
-  // Returns the member whose promise the takeover cannot do without, if it has the other two.
+  // Returns a member whose promise the takeover cannot do without, although it has a majority.
   const std::optional<wire::AbsentMember>& get_awaited_member() const { return awaited_member_; }
 
   void handle_reply(MemberLink& link, const wire::Frame& frame);
@@ -59,12 +58,15 @@ class Takeover {
 
   void request_promises();
   bool has_enough_promises();
-  // Returns the link of a member that has not promised, or null.
-  const MemberLink* find_absent_link() const;
-  // Requires the promises of the other two members.
-  bool can_trust_others(const MemberLink& link) const;
-  // Returns whether the controller has allowed this takeover to continue without `link`.
-  bool request_abandonment(const MemberLink& link);
+  SlotSet get_promised_slots() const;
+  SlotSet get_absent_slots() const {
+    return group_.get_layout().get_members() - get_promised_slots();
+  }
+  // Whether the promises in `slots` have every acknowledged write.
+  bool can_trust_promises(SlotSet slots) const;
+  // Returns whether the controller has allowed this takeover to continue without the absent
+  // members.
+  bool request_abandonment();
   History choose_history() const;
   // Returns whether every write of the history has been read.
   bool read_tail(History& history);
@@ -74,8 +76,8 @@ class Takeover {
 
   StripeGroup& group_;
   BufferPool& buffer_pool_;
-  std::array<MemberProgress, wire::kMemberCount> members_;
-  TimePoint third_promise_deadline_ = kNever;
+  std::array<MemberProgress, kMemberCountMax> members_;
+  TimePoint remaining_promise_deadline_ = kNever;
   TimePoint retry_time_;
   std::optional<History> history_;
   std::optional<wire::AbsentMember> awaited_member_;

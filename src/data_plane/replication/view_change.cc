@@ -8,11 +8,11 @@ using wire::MessageType;
 using wire::Result;
 
 ViewChange::ViewChange(StripeGroup& group, WritePath& writes, Recovery& recovery,
-                       const Bypass& bypass, Pair pair, qos::Priority priority)
+                       const Bypass& bypass, Quorum quorum, qos::Priority priority)
     : group_(group), writes_(writes), recovery_(recovery), priority_(priority) {
-  group.propose_view(pair);
+  group.propose_view(quorum);
   writes.begin_view();
-  for (const std::uint32_t slot : pair.get_slots()) {
+  for (const std::uint32_t slot : quorum.get_slots()) {
     prepare_replay(group.get_link(slot), bypass);
     members_[slot].next_write = writes.get_unsettled().begin();
   }
@@ -32,7 +32,7 @@ void ViewChange::prepare_replay(const MemberLink& link, const Bypass& bypass) {
 }
 
 void ViewChange::send_requests() {
-  for (const std::uint32_t slot : group_.get_pair().get_slots()) {
+  for (const std::uint32_t slot : group_.get_quorum().get_slots()) {
     MemberLink& link = group_.get_link(slot);
     if (members_[slot].step == Step::kStaging && stage_writes(link))
       send_accept(link, Step::kAccepting);
@@ -88,6 +88,7 @@ bool ViewChange::handle_reply(MemberLink& link, const wire::Frame& frame) {
     delta_base_ = std::max(delta_base_, header.delta_base);
     member.step = Step::kAccepted;
     link.is_current = true;
+    return start_next_sync();
   }
   return true;
 }
@@ -96,7 +97,18 @@ bool ViewChange::start_next_sync() {
   const auto behind = std::ranges::find(members_, Step::kBehind, &MemberProgress::step);
   if (behind == members_.end()) return true;
   MemberLink& link = group_.get_link(behind - members_.begin());
-  const std::uint32_t source_slot = group_.get_pair().get_partner(group_.get_role_slot(link));
+  const auto filter_step = [&](SlotSet slots, auto... steps) {
+    return slots.filter(
+        [&](std::uint32_t slot) { return ((members_[slot].step == steps) || ...); });
+  };
+  SlotSet source_slots = group_.get_quorum().get_members().without(group_.get_role_slot(link));
+  // Of several, only the replies tell which has the writes. The first is a replica, if any is.
+  if (source_slots.size() > 1) {
+    if (!filter_step(source_slots, Step::kStaging, Step::kAccepting).empty()) return true;
+    source_slots = filter_step(source_slots, Step::kAccepted);
+    if (source_slots.empty()) return false;
+  }
+  const std::uint32_t source_slot = source_slots.front();
   if (members_[source_slot].step == Step::kSyncing) return false;
   if (std::ranges::count(members_, Step::kSyncing, &MemberProgress::step) > 0) return true;
   behind->step = Step::kSyncing;
@@ -106,7 +118,7 @@ bool ViewChange::start_next_sync() {
 }
 
 bool ViewChange::is_accepted() const {
-  return std::ranges::all_of(group_.get_pair().get_slots(), [&](std::uint32_t slot) {
+  return std::ranges::all_of(group_.get_quorum().get_slots(), [&](std::uint32_t slot) {
     return members_[slot].step == Step::kAccepted;
   });
 }

@@ -8,22 +8,23 @@
 
 namespace keel::replication {
 
-// Has both members of a proposed pair replace their tails with the holder's unsettled writes. A
-// member that is behind first syncs from the other one.
+// Has the members of a proposed quorum replace their tails with the holder's unsettled writes. A
+// member that is behind first syncs from another one.
 //
 // The tail of a bypassed replica also has the writes that it missed, and that of a rejoining one
-// the forwarded writes that it has not answered. It then differs from the other member only in not
+// the forwarded writes that it has not answered. It then differs from the other members only in not
 // knowing that those are settled, which the next header tells it.
 class ViewChange {
  public:
-  // Proposes `pair` under the group's next view_id. The unsettled writes must not change until the
-  // view is accepted or abandoned.
+  // Proposes `quorum` under the group's next view_id. The unsettled writes must not change until
+  // the view is accepted or abandoned.
   ViewChange(StripeGroup& group, WritePath& writes, Recovery& recovery, const Bypass& bypass,
-             Pair pair, qos::Priority priority);
+             Quorum quorum, qos::Priority priority);
 
   // Sends what the members' credit allows.
   void send_requests();
-  // Requires a reply in this view from a member of the pair. Returns false if the view has failed.
+  // Requires a reply in this view from a member of the quorum. Returns false if the view has
+  // failed.
   [[nodiscard]] bool handle_reply(MemberLink& link, const wire::Frame& frame);
 
   bool is_accepted() const;
@@ -59,7 +60,7 @@ class ViewChange {
   // Returns whether all writes are staged.
   bool stage_writes(MemberLink& link);
   void send_accept(MemberLink& link, Step step);
-  // Members sync one at a time. Returns false if the source is behind too.
+  // Members sync one at a time. Returns false if every possible source is behind too.
   bool start_next_sync();
 
   StripeGroup& group_;
@@ -68,7 +69,7 @@ class ViewChange {
   const qos::Priority priority_;
   TimePoint sync_time_ = kNever;
   Sequence delta_base_{};
-  std::array<MemberProgress, wire::kSlotCount> members_;
+  std::array<MemberProgress, kSlotCount> members_;
 };
 
 }  // namespace keel::replication

@@ -31,7 +31,9 @@ WritePath::WritePath(StripeGroup& group, Recovery& recovery, Bypass& bypass)
     : group_(group),
       recovery_(recovery),
       bypass_(bypass),
-      last_assigned_(get_first_of_epoch<Sequence>(group.get_grant().capability.lease_epoch)) {}
+      last_assigned_(get_first_of_epoch<Sequence>(group.get_grant().capability.lease_epoch)) {
+  refused_sequences_.fill(kNoRefusal);
+}
 
 void WritePath::adopt_writes(std::vector<Write> writes) {
   const wire::StripeGrant& grant = group_.get_grant();
@@ -64,7 +66,10 @@ bool WritePath::fits_tail(std::span<const Write> writes) const {
 bool WritePath::is_delayed_only_by(std::uint32_t slot) const {
   if (unsettled_.empty()) return true;
   const auto median = std::next(unsettled_.begin(), (unsettled_write_count_ - 1) / 2);
-  return stored_through_[group_.get_pair().get_partner(slot)] >= median->write.extent.sequence;
+  return std::ranges::all_of(group_.get_quorum().get_members().without(slot),
+                             [&](std::uint32_t other_slot) {
+                               return stored_through_[other_slot] >= median->write.extent.sequence;
+                             });
 }
 
 bool WritePath::start_next() {
@@ -75,7 +80,7 @@ bool WritePath::start_next() {
   // A marker changes nothing that a previous holder can read.
   if (!is_exclusive_ && extent.kind != ExtentKind::kSnapshot) return false;
   if (!bypass_.admits_write(operation.is_conforming())) return false;
-  const auto slots = group_.get_pair().get_slots();
+  const SlotSet slots = group_.get_quorum().get_slots();
   for (const std::uint32_t slot : slots) {
     MemberLink& link = group_.get_link(slot);
     if (!link.is_full) continue;
@@ -93,12 +98,12 @@ bool WritePath::start_next() {
   ++unsettled_write_count_;
   unsettled_block_count_ += extent.get_data_block_count();
   const std::uint8_t flags = operation.take_cap_flags();
+  std::uint32_t sent_count = 0;
   for (const std::uint32_t slot : slots) {
-    // Each member counts half of a write against the caps, so the third of a joint view counts
-    // none.
+    // A member counts half of a write against the caps, so only the first two count it.
     group_.send_write(group_.get_link(slot),
                       {.type = wire::MessageType::kAppend,
-                       .flags = slot == wire::kCandidateSlot ? std::uint8_t{0} : flags,
+                       .flags = ++sent_count <= 2 ? flags : std::uint8_t{0},
                        .priority = operation.priority,
                        .slack_us = operation.slack_us},
                       operation.write, previous_sequence);
@@ -140,7 +145,7 @@ bool WritePath::has_window(const StripeOperation& operation, bool exceeds_credit
   const MemberLink* const forward_target = recovery_.get_forward_target();
   return unsettled_write_count_ < kTailWriteCountMax &&
          unsettled_block_count_ + extent.get_data_block_count() <= kTailBlockCountMax &&
-         std::ranges::all_of(group_.get_pair().get_slots(), has_credit) &&
+         std::ranges::all_of(group_.get_quorum().get_slots(), has_credit) &&
          (forward_target == nullptr || forward_target->channel.has_credit());
 }
 
@@ -152,12 +157,13 @@ bool WritePath::handle_full_member(MemberLink& link) {
     group_.send_renewal(link);
     return false;
   }
-  // A full witness empties when the stale replica rejoins, so the write waits, unless that replica
+  // A full witness empties when the stale replicas rejoin, so the write waits, unless one of those
   // has no space either.
-  const bool is_witness = group_.get_role_slot(link) == wire::kWitnessSlot;
-  MemberLink& excluded = group_.get_link(group_.get_pair().excluded_slot);
-  if (is_witness && excluded.is_full && excluded.is_available()) {
-    return handle_full_member(excluded);
+  const bool is_witness = link.is_witness;
+  for (const std::uint32_t slot : group_.get_quorum().get_excluded_replicas()) {
+    MemberLink& excluded = group_.get_link(slot);
+    if (is_witness && excluded.is_full && excluded.is_available())
+      return handle_full_member(excluded);
   }
   // The timeout starts again during a sync, so that it covers the pause before the next one.
   if (is_witness && (witness_wait_start_ == kNever || recovery_.get_forward_target() != nullptr))
@@ -177,7 +183,7 @@ bool WritePath::handle_full_member(MemberLink& link) {
 
 bool WritePath::promote_trim() {
   const auto trim = std::find_if(queued_.begin(), queued_.end(), [&](const auto& operation) {
-    return std::ranges::all_of(group_.get_pair().get_slots(), [&](std::uint32_t slot) {
+    return std::ranges::all_of(group_.get_quorum().get_slots(), [&](std::uint32_t slot) {
       return group_.get_link(slot).has_space_for(operation.write.extent);
     });
   });
@@ -189,26 +195,26 @@ bool WritePath::promote_trim() {
 void WritePath::record_refusal(std::uint32_t slot, const wire::FrameHeader& reply) {
   has_refusal_ = true;
   const Sequence sequence{reply.request_id};
-  if (reply.type == wire::MessageType::kStage && slot < wire::kMemberCount &&
+  if (reply.type == wire::MessageType::kStage && slot != kCandidateSlot &&
       (reply.flags & wire::kFlagFull) != 0 &&
       sequence > std::max(reply.settled_through, reply.delta_base)) {
     refused_sequences_[slot] = std::min(refused_sequences_[slot], sequence);
   }
 }
 
-// One of any two members has each acknowledged write and all earlier ones.
+// One member of any majority has each acknowledged write and all earlier ones.
 Sequence WritePath::find_unacknowledged_sequence() const {
   auto sequences = refused_sequences_;
   std::ranges::sort(sequences);
-  return sequences[1];
+  return sequences[group_.get_layout().get_copy_count() - 1];
 }
 
-// A withdrawn write fails or is sequenced again only once both members have accepted the view,
+// A withdrawn write fails or is sequenced again only once the quorum has accepted the view,
 // after which no takeover adopts its old sequence. An adopted write stays if it may have been
 // acknowledged.
 void WritePath::begin_view() {
   stored_through_ = {};
-  if (group_.get_pair().is_clean()) witness_wait_start_ = kNever;
+  if (group_.get_quorum().is_clean()) witness_wait_start_ = kNever;
   if (!std::exchange(has_refusal_, false)) return;
   const Sequence unacknowledged_sequence = find_unacknowledged_sequence();
   while (!unsettled_.empty()) {
@@ -229,7 +235,7 @@ void WritePath::record_stored(std::uint32_t slot, Sequence last_sequence) {
 
 void WritePath::acknowledge_writes(MemberId reply_member_id, qos::Phase phase,
                                    const wire::ShardTimes& shard_times) {
-  const auto slots = group_.get_pair().get_slots();
+  const SlotSet slots = group_.get_quorum().get_slots();
   Sequence stored_by_all = stored_through_[slots.front()];
   for (const std::uint32_t slot : slots)
     stored_by_all = std::min(stored_by_all, stored_through_[slot]);

@@ -12,8 +12,8 @@
 
 namespace keel::replication {
 
-// The writes and trims of one stripe: assigns sequences, sends each write to both members of the
-// pair, and acknowledges in sequence order. Only a view change withdraws a sequence.
+// The writes and trims of one stripe: assigns sequences, sends each write to all members of the
+// quorum, and acknowledges in sequence order. Only a view change withdraws a sequence.
 class WritePath {
  public:
   WritePath(StripeGroup& group, Recovery& recovery, Bypass& bypass);
@@ -31,8 +31,8 @@ class WritePath {
   int get_unsettled_count() const { return static_cast<int>(unsettled_write_count_); }
   // Whether a tail has room for `writes` and the unsettled writes.
   bool fits_tail(std::span<const Write> writes) const;
-  // Whether the pair's other member has stored at least half of the unsettled writes. Behind a
-  // queue in the network, both members lag, and a bypass would only add its copies to that queue.
+  // Whether the quorum's other members have stored at least half of the unsettled writes. Behind a
+  // queue in the network, all members lag, and a bypass would only add its copies to that queue.
   bool is_delayed_only_by(std::uint32_t slot) const;
   const OperationList& get_unsettled() const { return unsettled_; }
 
@@ -44,10 +44,10 @@ class WritePath {
   void begin_view();
   // A member has refused a write for lack of space. The next view then leaves out this holder's own
   // unsettled writes, which return to the queue, so that they do not block reads and trims. It also
-  // leaves out the adopted writes that two full members lack.
+  // leaves out the adopted writes that a majority of full members lacks.
   void record_refusal(std::uint32_t slot, const wire::FrameHeader& reply);
   void record_stored(std::uint32_t slot, Sequence last_sequence);
-  // Settles the writes that both members have stored. Requires an accepted view.
+  // Settles the writes that the whole quorum has stored. Requires an accepted view.
   void acknowledge_writes(MemberId reply_member_id, qos::Phase phase,
                           const wire::ShardTimes& shard_times);
 
@@ -60,9 +60,9 @@ class WritePath {
     void on_completion(StatusCode /*code*/, qos::Phase /*phase*/) override { write.data = {}; }
   };
 
-  // Returns the lowest sequence that two members are known to lack, or kNoRefusal.
+  // Returns the lowest sequence that a majority is known to lack, or kNoRefusal.
   Sequence find_unacknowledged_sequence() const;
-  // With `exceeds_credit`, the windows of the pair's channels do not apply.
+  // With `exceeds_credit`, the windows of the quorum's channels do not apply.
   bool has_window(const StripeOperation& operation, bool exceeds_credit = false) const;
   // Moves a small conforming write ahead of large ones that wait for a window, if it may be sent.
   bool promote_small_write();
@@ -83,10 +83,10 @@ class WritePath {
   std::uint32_t unsettled_block_count_ = 0;
   bool has_refusal_ = false;
   // By slot, the lowest sequence that the member lacks and has had no space to stage.
-  std::array<Sequence, wire::kMemberCount> refused_sequences_{kNoRefusal, kNoRefusal, kNoRefusal};
+  std::array<Sequence, kMemberCountMax> refused_sequences_;
   Sequence last_assigned_;
   Sequence snapshots_through_{};  // No settled snapshot marker is above it.
-  std::array<Sequence, wire::kSlotCount> stored_through_{};
+  std::array<Sequence, kSlotCount> stored_through_{};
   bool is_exclusive_ = false;  // See Holder::set_exclusive.
   TimePoint last_trim_time_;
   TimePoint witness_wait_start_ = kNever;  // A full witness has stopped all data since.

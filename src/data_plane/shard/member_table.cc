@@ -78,9 +78,11 @@ std::shared_ptr<HostedMember> MemberTable::open_member(MemberId member_id,
   member->stripe_block_count = std::max(
       member->stripe_block_count, StripeLayout{capability.stripe_count}.count_stripe_blocks(
                                       capability.stripe_index, capability.volume_block_count));
+  const SlotSet source_slots =
+      capability.get_layout().get_replicas().without(capability.replaced_slot);
   member->is_rebuild_source = capability.has_candidate() &&
-                              capability.replaced_slot < wire::kWitnessSlot &&
-                              capability.members[1 - capability.replaced_slot] == location;
+                              capability.get_layout().is_replica(capability.replaced_slot) &&
+                              capability.members[source_slots.front()] == location;
   if (!member->get_protocol().is_witness()) set_serving(*member, true);
   return member;
 }
@@ -106,9 +108,10 @@ void MemberTable::create_if_new(MemberId member_id, const wire::Capability& capa
   const auto is_in_slot = [&](std::uint32_t slot) {
     return capability.members[slot].member_id == member_id;
   };
+  const QuorumLayout layout = capability.get_layout();
   const bool is_witness =
-      is_in_slot(wire::kWitnessSlot) ||
-      (is_in_slot(wire::kCandidateSlot) && capability.replaced_slot == wire::kWitnessSlot);
+      std::ranges::any_of(layout.get_witnesses(), is_in_slot) ||
+      (is_in_slot(kCandidateSlot) && layout.is_witness(capability.replaced_slot));
   store_.create_member({.member_id = member_id,
                         .volume_id = capability.volume_id,
                         .stripe_index = capability.stripe_index,

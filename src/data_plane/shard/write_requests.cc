@@ -46,7 +46,7 @@ Result WriteRequest::apply_write() {
   }
   if (header_.type == MessageType::kStage)
     return protocol.stage(header_.view_id, std::move(write_));
-  if (protocol.is_witness() || write_.extent.kind == ExtentKind::kSnapshot) return Result::kInvalid;
+  if (write_.extent.kind == ExtentKind::kSnapshot) return Result::kInvalid;
   // The live blocks must not get ahead of a snapshot that the member has yet to copy.
   if (protocol.get_state().settled_through < previous_sequence_) return Result::kBehind;
   // A forwarded write is optional, so it does not take the space that is kept for sequenced ones.
@@ -80,7 +80,7 @@ void RenewRequest::start(const wire::Frame& /*frame*/) {
   replication::Member& protocol = member.get_protocol();
   if ((header_.flags & wire::kFlagConfirm) != 0) protocol.mark_confirmed();
   if (protocol.is_witness() && (header_.flags & wire::kFlagCleanView) != 0) {
-    protocol.leave_pair(header_.view_id);
+    protocol.leave_quorum(header_.view_id);
     get_context().members.set_serving(member, false);
   }
   if (!protocol.is_witness() && (header_.flags & wire::kFlagExcluded) != 0)

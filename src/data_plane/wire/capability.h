@@ -7,17 +7,11 @@
 #include "common/base/bytes.h"
 #include "common/base/endpoint.h"
 #include "common/base/ids.h"
+#include "common/model/quorum.h"
 #include "common/model/snapshot.h"
 #include "data_plane/qos/settings.h"
 
 namespace keel::wire {
-
-// The positions in a stripe group. Slots 0 and 1 are the replicas.
-inline constexpr std::uint32_t kWitnessSlot = 2;
-inline constexpr std::uint32_t kMemberCount = 3;
-// The member that is to replace the one in Capability::replaced_slot, if any.
-inline constexpr std::uint32_t kCandidateSlot = 3;
-inline constexpr std::uint32_t kSlotCount = 4;
 
 struct MemberLocation {
   MemberId member_id{};
@@ -36,19 +30,21 @@ struct Capability {
   LeaseEpoch lease_epoch{};
   std::uint32_t stripe_index = 0;
   std::uint32_t stripe_count = 0;
-  std::uint32_t replaced_slot = 0;
+  std::uint32_t replaced_slot = 0;  // By the member in kCandidateSlot, if there is one.
   std::uint64_t volume_block_count = 0;
   qos::Settings qos;
   std::array<MemberLocation, kSlotCount> members{};
   Origin origin{};
   // 1 for a clone that only reads its origin. Its members store no blocks of their own.
-  std::uint64_t is_read_only = 0;
+  std::uint32_t is_read_only = 0;
+  std::uint32_t copy_count = kCopyCountMin;
   Ancestors ancestors{};
 
+  QuorumLayout get_layout() const { return copy_count == 3 ? kThreeCopies : kTwoCopies; }
   bool has_candidate() const { return members[kCandidateSlot].member_id != MemberId{}; }
   bool operator==(const Capability&) const = default;
 };
-static_assert(Packed<Capability> && sizeof(Capability) == 232);
+static_assert(Packed<Capability> && sizeof(Capability) == 264);
 
 using Digest = std::array<std::uint8_t, 32>;
 using ClusterSecret = Digest;  // Known to controllers only.

@@ -32,7 +32,7 @@ enum class MessageType : std::uint8_t {
   kStage,     // One unsettled write of the proposed view. request_id is its sequence.
   kAccept,    // Replaces the tail with the staged writes and records the view.
   kAppend,
-  kForward,  // A settled write, for a replica that is catching up.
+  kForward,  // A settled write, for a member that is catching up.
   kRead,
   kList,
   kSync,    // Pull what changed from another member.
@@ -63,7 +63,7 @@ inline constexpr std::uint8_t kFlagWholeBlocks = 1U << 7;  // The application tr
 // A sync that I/O waits for, and that runs in the volume's class.
 inline constexpr std::uint8_t kFlagUrgent = 1U << 1;
 inline constexpr std::uint8_t kFlagCommit = 1U << 2;  // kRenew: make the member's state durable.
-// kRenew to a witness: both replicas have accepted this view, so its tail is obsolete.
+// kRenew to a witness: all replicas have accepted this view, so its tail is obsolete.
 inline constexpr std::uint8_t kFlagCleanView = 1U << 6;
 // kRenew: the holder has had an accepted view, and the member has all that it reported to it.
 inline constexpr std::uint8_t kFlagConfirm = 1U << 3;
@@ -73,7 +73,7 @@ inline constexpr std::uint8_t kFlagCatchUp = 1U << 4;
 // kRead and kList: a stale replica or a witness answers too. The blocks of the reply include every
 // write up to its settled_through, except that a witness omits those up to its delta_base.
 inline constexpr std::uint8_t kFlagPartial = 1U << 5;
-// kRenew to a replica: the other two members have accepted this view, so its tail is obsolete.
+// kRenew to a replica: a quorum without it has accepted this view, so its tail is obsolete.
 inline constexpr std::uint8_t kFlagExcluded = 1U << 5;
 inline constexpr std::uint8_t kVolumeClassFlags = kFlagUrgent | kFlagCatchUp;
 // Flags of replies, which also repeat kFlagCommit.

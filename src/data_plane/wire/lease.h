@@ -25,11 +25,11 @@ struct MemberProgress {
   auto operator<=>(const MemberProgress&) const = default;
 };
 
-// The third member of a takeover whose two promises are not both from confirmed members.
+// A member without whose promise a takeover cannot trust the others, which are not all confirmed.
 struct AbsentMember {
   MemberId member_id{};
   LeaseEpoch lease_epoch{};  // Of the takeover.
-  Sequence last_sequence{};  // The end of the history in the two promises.
+  Sequence last_sequence{};  // The end of the history in the others' promises.
 
   // Returns whether a member with this state has writes that the takeover has left out. One that
   // has accepted a view since then has returned in time, or has been checked by that view's holder.
@@ -55,14 +55,14 @@ struct StripeGrant {
   std::array<Digest, kSlotCount> member_signatures{};  // Each under the key of the member's node.
   std::array<Endpoint, kSlotCount> endpoints{};
   // Rises whenever capability.members changes: with a swap, and with a new or cancelled candidate.
-  // Slots below kMemberCount change only through a swap that the current holder requested, unless
-  // the stripe is read-only.
+  // The slots of members change only through a swap that the current holder requested, unless the
+  // stripe is read-only.
   std::uint64_t membership_version = 0;
   // The controller has heard that a member holds corrupt blocks. An idle holder then contacts it.
   bool needs_inspection = false;
   // It never decreases. The holder may use it once the grants of all stripes have it.
   std::uint64_t volume_size_bytes = 0;
-  // The member whose node is in maintenance. The holder leaves it out of the pair while it can.
+  // The member whose node is in maintenance. The holder leaves it out of the quorum while it can.
   std::optional<std::uint32_t> avoided_slot;
   std::uint64_t p99_budget_us = 0;  // The holder counts the requests that take longer.
   // The volume's newest snapshot, even if it is deleted, and whether the holder is to take it. It
@@ -80,8 +80,7 @@ struct StripeGrant {
   std::vector<AbsentMember> abandoned_members{};
   // By slot. Each changes when the store is opened again. An idle holder then confirms its member.
   std::array<std::uint64_t, kSlotCount> first_generations{};
-  // A bit for each slot whose member the controller no longer expects to return.
-  std::uint32_t given_up_slot_mask = 0;
+  SlotSet given_up_slots{};  // The controller no longer expects their members to return.
   std::optional<StandbyInfo> standby{};  // Only a claim after a restore uses it.
 
   bool operator==(const StripeGrant&) const = default;
@@ -120,7 +119,7 @@ struct Lease {
 };
 
 struct StripeReport {
-  // Both replicas are current, the witness has dropped its blocks, and no corruption is known.
+  // All replicas are current, the witnesses have dropped their blocks, and no corruption is known.
   bool is_clean = false;
   // The stripe has an accepted view and serves I/O.
   bool is_available = false;
@@ -129,8 +128,8 @@ struct StripeReport {
   // Asks to swap the candidate in, if and only if the lease epoch and this membership_version are
   // still current. The holder repeats it until it receives a grant with a higher version.
   std::optional<std::uint64_t> swap_membership_version;
-  std::uint32_t excluded_slot = kWitnessSlot;  // The member that the pair leaves out.
-  // The last snapshot that this holder has taken. It is durable on two nodes.
+  SlotSet excluded_slots = kTwoCopies.get_witnesses();  // The members that the quorum leaves out.
+  // The last snapshot that this holder has taken. It is durable on a quorum.
   SnapshotSummary snapshot{};
   // Once the holder has stopped, if it knows of every acknowledged write.
   std::optional<std::vector<MemberProgress>> member_progress{};
@@ -139,7 +138,7 @@ struct StripeReport {
   std::optional<MemberId> full_member_id{};
   // The stripe is unavailable, and the holder reaches no member. Both flags are true or absent.
   std::optional<bool> is_isolated{};
-  // The excluded replica may not know that its tail is settled through delta_base. Only a holder
+  // An excluded replica may not know that its tail is settled through delta_base. Only a holder
   // that has stopped, or whose stripe has a member in maintenance, reports that.
   std::optional<bool> needs_replica_renewal{};
 

@@ -109,11 +109,11 @@ AddressList load_address_list(const std::filesystem::path& path) {
   }
   std::set<std::string> failure_domains;
   for (const Machine& machine : list.storage) failure_domains.insert(machine.failure_domain);
-  if (list.control.empty() || failure_domains.size() < wire::kMemberCount) {
+  if (list.control.empty() || failure_domains.size() < kTwoCopies.get_member_count()) {
     throw Error(StatusCode::kInvalidArgument,
                 fmt::format("{}: expected a control machine, and storage in at least {} failure "
                             "domains",
-                            path.string(), wire::kMemberCount));
+                            path.string(), kTwoCopies.get_member_count()));
   }
   return list;
 }

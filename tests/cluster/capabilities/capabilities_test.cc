@@ -170,7 +170,7 @@ TEST_F(CapabilityTest, CapabilityOfAnotherVolumeIsRefused) {
   // This grant has a valid signature for the shard, on which it has a member too.
   wire::StripeGrant other_grant;
   for (const wire::StripeGrant& stripe : attach_new_volume(name + "-other", 16).stripes) {
-    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+    for (const std::uint32_t slot : kTwoCopies.get_members()) {
       if (stripe.endpoints[slot] != grant.endpoints[0]) continue;
       other_grant = stripe;
       other_grant.member_signatures[0] = stripe.member_signatures[slot];

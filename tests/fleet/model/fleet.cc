@@ -8,6 +8,7 @@
 #include "control_plane/controller/logic/repair/nodes.h"
 #include "control_plane/controller/logic/volumes/volumes.h"
 #include "keel/status.h"
+#include "support/witness_slot.h"
 
 namespace keel::fleet {
 namespace {
@@ -26,7 +27,7 @@ Spread compute_spread(const std::vector<double>& values) {
 
 // Returns the source and the target of the stripe's copy, if it has one.
 std::vector<StoreId> list_copying_stores(const StripeRecord& stripe) {
-  if (!stripe.candidate || stripe.is_replacing(wire::kWitnessSlot)) return {};
+  if (!stripe.candidate || stripe.is_replacing(kWitnessSlot)) return {};
   return {stripe.members[1 - stripe.candidate->replaced_slot].store_id,
           stripe.candidate->member.store_id};
 }
@@ -116,7 +117,7 @@ std::uint64_t Fleet::count_exposed_stripes() {
       for (const Member& member : stripe.members)
         if (context.is_reachable(member))
           domains.insert(state_.get_store(member.store_id).failure_domain);
-      stripe_count += domains.size() < wire::kMemberCount;
+      stripe_count += domains.size() < kTwoCopies.get_member_count();
     }
   }
   return stripe_count;

@@ -73,7 +73,7 @@ class Program {
   void attach_volume() {
     lease_ = TestCluster::make_lease(kStripeCount, {}, get_successor(lease_.lease_epoch));
     for (std::uint32_t stripe_index = 0; stripe_index < kStripeCount; ++stripe_index) {
-      for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+      for (const std::uint32_t slot : kTwoCopies.get_members()) {
         lease_.stripes[stripe_index].endpoints[slot] =
             MutatingProxy::get_endpoint((stripe_index + slot) % 3);
       }
@@ -85,11 +85,12 @@ class Program {
   void add_candidate() {
     wire::StripeGrant& grant = lease_.stripes[0];
     wire::Capability& capability = grant.capability;
-    const std::uint32_t slot = capability.replaced_slot = input_.take_below(wire::kMemberCount);
+    const std::uint32_t slot = capability.replaced_slot =
+        input_.take_below(kTwoCopies.get_member_count());
     capability.issued_revision = get_successor(capability.issued_revision);
-    capability.members[wire::kCandidateSlot] = {MemberId{++last_candidate_id_},
-                                                capability.members[slot].store_id};
-    grant.endpoints[wire::kCandidateSlot] = grant.endpoints[slot];
+    capability.members[kCandidateSlot] = {MemberId{++last_candidate_id_},
+                                          capability.members[slot].store_id};
+    grant.endpoints[kCandidateSlot] = grant.endpoints[slot];
     grant.member_signatures.fill(wire::sign_capability(data_plane_test::kNodeKey, capability));
     ++grant.membership_version;
     user_->get_volume().update_grants({&grant, 1});

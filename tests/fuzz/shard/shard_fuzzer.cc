@@ -5,6 +5,7 @@
 #include "fuzz/shard/hostile_client.h"
 #include "fuzz/support/mutating_proxy.h"
 #include "fuzz/support/volume_user.h"
+#include "support/witness_slot.h"
 #include "unit/store/store_driver.h"
 
 namespace keel::fuzz {
@@ -30,7 +31,7 @@ wire::Lease make_neighbor_lease() {
   wire::Lease lease = TestCluster::make_lease(1);
   wire::StripeGrant& grant = lease.stripes[0];
   lease.volume_id = grant.capability.volume_id = VolumeId{2};
-  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+  for (const std::uint32_t slot : kTwoCopies.get_members()) {
     grant.capability.members[slot].member_id = MemberId{kFirstNeighborMemberId + slot};
   }
   grant.member_signatures.fill(wire::sign_capability(data_plane_test::kNodeKey, grant.capability));
@@ -50,10 +51,10 @@ class Program {
     write_neighbor_block(1);
     KEEL_ASSERT(neighbor_->get_volume().get_statistics().failover_count == 0);
     neighbor_.reset();
-    for (std::uint32_t index = 0; index < wire::kWitnessSlot; ++index) verify_neighbor(index);
+    for (std::uint32_t index = 0; index < kWitnessSlot; ++index) verify_neighbor(index);
     // Whatever the witness was made to log, it must recover.
-    cluster_.kill_node(wire::kWitnessSlot);
-    cluster_.start_node(wire::kWitnessSlot);
+    cluster_.kill_node(kWitnessSlot);
+    cluster_.start_node(kWitnessSlot);
   }
 
  private:

@@ -195,7 +195,7 @@ bool FaultInjector::try_set_node_state(const SimulatedNode& node, api::NodeState
 }
 
 bool FaultInjector::claim_drain() {
-  return cluster_.get_nodes().size() > wire::kMemberCount + maintenance_count_ &&
+  return cluster_.get_nodes().size() > kTwoCopies.get_member_count() + maintenance_count_ &&
          !std::exchange(is_draining_, true);
 }
 
@@ -248,7 +248,7 @@ void FaultInjector::move_member() {
   const controller::Context logic = cluster_.get_control_plane().get_logic_context();
   controller::VolumeRecord volume = cluster_.get_record(choose_volume());
   controller::StripeRecord& stripe = volume.stripes[random_.draw_below(volume.stripes.size())];
-  const std::uint32_t slot = random_.draw_below(wire::kMemberCount);
+  const std::uint32_t slot = random_.draw_below(kTwoCopies.get_member_count());
   if (stripe.candidate || stripe.members[slot].destination) return;
   controller::Placer(logic).plan_move(volume, &stripe - volume.stripes.data(), slot,
                                       [](const auto&) { return true; });

@@ -4,6 +4,7 @@
 #include "simulation/scenario/progress_checker.h"
 #include "simulation/tests/script_fixture.h"
 #include "support/known_issue.h"
+#include "support/witness_slot.h"
 
 namespace keel::simulation {
 namespace {
@@ -153,14 +154,14 @@ TEST_F(AttachmentTest, NewWitnessIsDurableBeforeItsSwap) {
 
 // C answers the holder's open request from memory, but cannot commit the new member.
 TEST_F(AttachmentTest, NewWitnessOnAHungDiskIsNotSwappedIn) {
-  const MemberId witness_id = get_stripe().members[wire::kWitnessSlot].member_id;
+  const MemberId witness_id = get_stripe().members[kWitnessSlot].member_id;
   cluster_.set_node_state(w_, api::NodeState::kDraining);
   wait_for_probe(Probe::kCandidateChosen, c_.get_host());
   c_.set_device_hung(true);
   cluster_.run_for(2s);
-  EXPECT_EQ(get_stripe().members[wire::kWitnessSlot].member_id, witness_id);
+  EXPECT_EQ(get_stripe().members[kWitnessSlot].member_id, witness_id);
   c_.set_device_hung(false);
-  wait_until([&] { return get_stripe().members[wire::kWitnessSlot].member_id != witness_id; });
+  wait_until([&] { return get_stripe().members[kWitnessSlot].member_id != witness_id; });
 }
 
 TEST_F(AttachmentTest, RepairLeavesTheLeaseWithAHolderThatTheShardsHear) {

@@ -16,7 +16,8 @@ class MaintenanceTest : public ScriptFixture {
 
   void start_maintenance_of_b() {
     cluster_.set_node_state(b_, api::NodeState::kMaintenance);
-    wait_until([&] { return get_stripe().excluded_slot == 1 && get_stripe().is_available; });
+    wait_until(
+        [&] { return get_stripe().excluded_slots == SlotSet{1} && get_stripe().is_available; });
   }
   Duration time_write_without_b() {
     b_.set_paused(true);

@@ -4,6 +4,7 @@
 
 #include "control_plane/controller/logic/monitoring/status.h"
 #include "simulation/tests/script_fixture.h"
+#include "support/witness_slot.h"
 
 namespace keel::simulation {
 namespace {
@@ -217,7 +218,7 @@ TEST_F(RestartedMemberTest, DetachConfirmsProgress) {
 TEST_F(RestartedMemberTest, IdleHolderRemovesObsoleteDeltaOfRolledBackWitness) {
   const auto is_witness_empty = [&] {
     const store::MemberStore& witness =
-        get_member(cluster_.get_store_node(get_stripe().members[wire::kWitnessSlot].store_id));
+        get_member(cluster_.get_store_node(get_stripe().members[kWitnessSlot].store_id));
     return witness.get_allocated_block_count() + witness.get_tail_size() == 0;
   };
   const ControlPlane::Backup backup = cluster_.get_control_plane().take_backup();

@@ -2,6 +2,7 @@
 
 #include "data_plane/replication/member.h"
 #include "simulation/tests/script_fixture.h"
+#include "support/witness_slot.h"
 
 namespace keel::simulation {
 namespace {
@@ -253,7 +254,7 @@ TEST_F(ScheduleTest, DrainedReplicaLeavesThePairBeforeTheSwap) {
 
 // The candidate becomes reachable while only B and W have x=2.
 TEST_F(ScheduleTest, DrainedWitnessIsNotSwappedWhileItIsInThePair) {
-  const MemberId witness_id = get_stripe().members[wire::kWitnessSlot].member_id;
+  const MemberId witness_id = get_stripe().members[kWitnessSlot].member_id;
   partition(h1_.get_host(), c_.get_host());
   cluster_.set_node_state(w_, api::NodeState::kDraining);
   wait_for_probe(Probe::kCandidateChosen, c_.get_host());
@@ -261,7 +262,7 @@ TEST_F(ScheduleTest, DrainedWitnessIsNotSwappedWhileItIsInThePair) {
   const ContentId x2 = write(first_, kX);
   heal(h1_.get_host(), c_.get_host());
   cluster_.run_for(3s);
-  EXPECT_EQ(get_stripe().members[wire::kWitnessSlot].member_id, witness_id);
+  EXPECT_EQ(get_stripe().members[kWitnessSlot].member_id, witness_id);
   reconnect(a_);
   wait_for_probe(Probe::kSwapApplied, c_.get_host());
   b_.crash(CrashKind::kKill);
@@ -448,7 +449,7 @@ TEST_F(ScheduleTest, DrainedReplicaThatIsBrieflySilentStillRepairsABlock) {
 }
 
 TEST_F(ScheduleTest, WitnessThatDiscardedAWithdrawnWriteIsNotLost) {
-  const MemberId member_id = get_stripe().members[wire::kWitnessSlot].member_id;
+  const MemberId member_id = get_stripe().members[kWitnessSlot].member_id;
   isolate(b_);
   write(first_, kY);
   partition(h1_.get_host(), a_.get_host());
@@ -475,7 +476,7 @@ TEST_F(ScheduleTest, WitnessThatDiscardedAWithdrawnWriteIsNotLost) {
   b_.set_device_hung(false);
   wait_for_outcome(outcome);
   cluster_.run_for(10s);
-  EXPECT_EQ(get_stripe().members[wire::kWitnessSlot].member_id, member_id);
+  EXPECT_EQ(get_stripe().members[kWitnessSlot].member_id, member_id);
 }
 
 // No heartbeat commits the replicas' last settle.

@@ -6,6 +6,7 @@
 
 #include "control_plane/controller/logic/restore/restore.h"
 #include "simulation/world/map_pages.h"
+#include "support/witness_slot.h"
 
 namespace keel::simulation {
 namespace {
@@ -43,7 +44,7 @@ ScriptFixture::ScriptFixture(const ScriptOptions& options)
                                      {kAdded + 1, 1, kAdded + 1, context_.random})),
       a_(cluster_.get_store_node(get_stripe().members[0].store_id)),
       b_(cluster_.get_store_node(get_stripe().members[1].store_id)),
-      w_(cluster_.get_store_node(get_stripe().members[wire::kWitnessSlot].store_id)),
+      w_(cluster_.get_store_node(get_stripe().members[kWitnessSlot].store_id)),
       c_(find_spare_node(cluster_, {&a_, &b_, &w_})),
       h1_(cluster_.get_clients()[0]),
       h2_(cluster_.get_clients()[1]),

@@ -78,7 +78,8 @@ class SnapshotScheduleTest : public ScriptFixture {
   // Afterwards only B and the witness have the snapshot, and its version of block X.
   void take_snapshot_during_maintenance() {
     cluster_.set_node_state(a_, api::NodeState::kMaintenance);
-    wait_until([&] { return get_stripe().excluded_slot == 0 && get_stripe().is_available; });
+    wait_until(
+        [&] { return get_stripe().excluded_slots == SlotSet{0} && get_stripe().is_available; });
     x1_ = write(first_, kX);
     request_snapshot();
     wait_for_snapshot();
@@ -120,7 +121,8 @@ TEST_F(SnapshotScheduleTest, ReadOfACorruptSnapshotBlockWaitsForTheStaleReplica)
   write(first_, kY);
   cluster_.run_for(5s);
   cluster_.set_node_state(a_, api::NodeState::kMaintenance);
-  wait_until([&] { return get_stripe().excluded_slot == 0 && get_stripe().is_available; });
+  wait_until(
+      [&] { return get_stripe().excluded_slots == SlotSet{0} && get_stripe().is_available; });
   request_snapshot();
   wait_for_snapshot();
   cluster_.run_for(5s);

@@ -29,7 +29,7 @@ class AuditReplayTest : public testing::Test {
  protected:
   AuditReplayTest() {
     config::write_private_file(path, "");
-    volume.stripes.emplace_back().members.fill({MemberId{1}, StoreId{1}});
+    volume.stripes.emplace_back().members.assign(3, {MemberId{1}, StoreId{1}});
     take_backup();
   }
 

@@ -479,7 +479,7 @@ TEST_F(LateCommitTest, AbandonedAttemptFailsAfterItsRepetitionWasRefused) {
   // The stripe now depends on the node. Only the volume's record changes.
   wire::LeaseReport report = make_clean_report(lease, 2);
   report.stripes[0] = {.is_clean = false, .is_available = true};
-  report.stripes[0].excluded_slot = 1;
+  report.stripes[0].excluded_slots = {1};
   client.report_leases({{report}});
   EXPECT_THAT(send_attempt(request, 2).body, HasSubstr("is not yet current"));
 

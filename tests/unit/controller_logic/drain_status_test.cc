@@ -1,4 +1,5 @@
 #include "support/known_issue.h"
+#include "support/witness_slot.h"
 #include "unit/controller_logic/planner_fixture.h"
 
 namespace keel::controller {
@@ -85,13 +86,13 @@ TEST_F(RepairWaitTest, DrainWithoutATargetDoesNotBlockTheDrainOfAnotherMember) {
 TEST_F(RepairWaitTest, FailingDeviceWithoutATargetDoesNotBlockTheDrainOfTheWitness) {
   add_nodes(3);
   create_small_volume("a");
-  const std::size_t drained_index = get_member_node(wire::kWitnessSlot);
+  const std::size_t drained_index = get_member_node(kWitnessSlot);
   add_spare_node(drained_index);
   nodes[get_member_node(0)].stores[0].has_failing_device = true;
   advance_time(1s);
   set_node_state(drained_index, api::NodeState::kDraining);
   test::expect_known_issue(
-      [&] { repair_until([&] { return get_member_node(wire::kWitnessSlot) != drained_index; }); });
+      [&] { repair_until([&] { return get_member_node(kWitnessSlot) != drained_index; }); });
 }
 
 TEST_F(RepairWaitTest, DrainWithoutATargetCancelsItsObsoleteMove) {

@@ -1,3 +1,4 @@
+#include "support/witness_slot.h"
 #include "unit/controller_logic/planner_fixture.h"
 
 namespace keel::controller {
@@ -10,7 +11,7 @@ class ExcludedReplicaTest : public PlannerTest, public testing::WithParamInterfa
     add_nodes(6);
     create_small_volume("a");
     lease_ = attach_volume();
-    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+    for (const std::uint32_t slot : kTwoCopies.get_members())
       node_indexes_[slot] = get_node_index(get_stripe().members[slot].store_id);
     set_node_state(node_indexes_[GetParam()], api::NodeState::kDraining);
     run_planner();
@@ -20,7 +21,7 @@ class ExcludedReplicaTest : public PlannerTest, public testing::WithParamInterfa
   void report_exclusion() {
     wire::LeaseReport report = make_clean_report(lease_, ++report_number);
     report.stripes[0].is_clean = false;
-    report.stripes[0].excluded_slot = 1;
+    report.stripes[0].excluded_slots = {1};
     send_report(report, state.get_revision());
   }
 
@@ -39,7 +40,7 @@ class ExcludedReplicaTest : public PlannerTest, public testing::WithParamInterfa
   }
 
   wire::Lease lease_;
-  std::array<std::size_t, wire::kMemberCount> node_indexes_{};
+  std::array<std::size_t, kTwoCopies.get_member_count()> node_indexes_{};
 };
 
 TEST_P(ExcludedReplicaTest, SlowReplicaLeavesBeforeTheDrainedMember) {
@@ -81,7 +82,7 @@ TEST_P(ExcludedReplicaTest, DrainKeepsItsCandidateIfTheExcludedReplicaCanRejoin)
   replace_member(GetParam());
 }
 
-INSTANTIATE_TEST_SUITE_P(DrainedSlots, ExcludedReplicaTest, testing::Values(0, wire::kWitnessSlot));
+INSTANTIATE_TEST_SUITE_P(DrainedSlots, ExcludedReplicaTest, testing::Values(0, kWitnessSlot));
 
 }  // namespace
 }  // namespace keel::controller

@@ -1,3 +1,4 @@
+#include "support/witness_slot.h"
 #include "unit/controller_logic/logic_fixture.h"
 
 namespace keel::controller {
@@ -17,8 +18,8 @@ class LeasesTest : public LogicTest {
   // Orders the replacement of the first stripe's witness.
   Member add_candidate() {
     VolumeRecord volume = state.get_volume("a");
-    const Member member{MemberId{77}, volume.stripes[0].members[wire::kWitnessSlot].store_id};
-    volume.stripes[0].candidate = {member, wire::kWitnessSlot};
+    const Member member{MemberId{77}, volume.stripes[0].members[kWitnessSlot].store_id};
+    volume.stripes[0].candidate = {member, kWitnessSlot};
     volume.stripes[0].raise_membership_version();
     commit_transaction({state.make_write(volume)});
     return member;
@@ -39,7 +40,7 @@ TEST_F(LeasesTest, GrantsAreSignedAndDescribeTheMembers) {
   EXPECT_EQ(grant.capability.issued_revision, state.get_revision());
   EXPECT_EQ(grant.capability.volume_block_count, kGiB / 4096);
   EXPECT_FALSE(grant.capability.has_candidate());
-  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+  for (const std::uint32_t slot : kTwoCopies.get_members()) {
     const Member& member = get_stripe().members[slot];
     EXPECT_EQ(grant.capability.members[slot],
               (wire::MemberLocation{member.member_id, member.store_id}));
@@ -179,7 +180,7 @@ TEST_F(LeasesTest, UpdatesCarryOnlyChangedGrants) {
   auto grants = send_report(report, revision).grants;
   ASSERT_EQ(grants.size(), 1);
   EXPECT_TRUE(grants[0].capability.has_candidate());
-  EXPECT_EQ(grants[0].capability.replaced_slot, wire::kWitnessSlot);
+  EXPECT_EQ(grants[0].capability.replaced_slot, kWitnessSlot);
   revision = api::get_grants_revision(grants, revision);
 
   const Member member = get_stripe().members[0];
@@ -199,7 +200,7 @@ TEST_F(LeasesTest, SwapAppliesOnceAndRaisesTheVersion) {
   wire::LeaseReport report = make_swap_report(lease, 1);
   const wire::StripeGrant grant = send_report(report).grants[0];
   EXPECT_GT(grant.membership_version, report.stripes[0].swap_membership_version);
-  EXPECT_EQ(grant.capability.members[wire::kWitnessSlot].member_id, candidate.member_id);
+  EXPECT_EQ(grant.capability.members[kWitnessSlot].member_id, candidate.member_id);
   EXPECT_FALSE(grant.capability.has_candidate());
   EXPECT_FALSE(get_stripe().is_clean);
 

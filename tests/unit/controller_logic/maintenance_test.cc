@@ -19,9 +19,9 @@ class MaintenanceTest : public PlannerTest {
     return describe_node(get_context(), state.get_node(nodes[get_slot_node(slot)].node_name))
         .dependent_stripe_count;
   }
-  void report_pair(const wire::Lease& lease, std::uint32_t excluded_slot) {
+  void report_quorum(const wire::Lease& lease, std::uint32_t excluded_slot) {
     wire::LeaseReport report = make_clean_report(lease, ++report_number);
-    report.stripes[0] = {.is_available = true, .excluded_slot = excluded_slot};
+    report.stripes[0] = {.is_available = true, .excluded_slots = {excluded_slot}};
     send_report(report);
   }
 };
@@ -35,9 +35,9 @@ TEST_F(MaintenanceTest, NodeCanStopOnceTheHolderHasLeftItOut) {
   const wire::StripeGrant grant = get_new_grant(api::get_grants_revision(lease.stripes));
   EXPECT_EQ(grant.avoided_slot, 1);
   EXPECT_EQ(count_dependent_stripes(1), 1);
-  report_pair(lease, 0);
+  report_quorum(lease, 0);
   EXPECT_EQ(count_dependent_stripes(1), 1);
-  report_pair(lease, 1);
+  report_quorum(lease, 1);
   EXPECT_EQ(count_dependent_stripes(1), 0);
 
   set_node_state(get_slot_node(1), kActive);
@@ -59,7 +59,7 @@ TEST_F(MaintenanceTest, IsRefusedUnlessTwoOtherMembersAreCurrent) {
   EXPECT_ERROR(set_node_state(node_index, kMaintenance), kConflict, "is down or lost");
   restart_node(get_slot_node(2));
   EXPECT_ERROR(set_node_state(node_index, kMaintenance), kConflict, "has just restarted");
-  report_pair(lease, 1);
+  report_quorum(lease, 1);
   EXPECT_ERROR(set_node_state(node_index, kMaintenance), kConflict, "not yet current");
   set_node_state(get_slot_node(1), kMaintenance);
   EXPECT_ERROR(set_node_state(node_index, kMaintenance), kConflict, "is in maintenance");

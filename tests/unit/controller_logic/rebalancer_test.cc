@@ -157,7 +157,7 @@ TEST_F(RebalancerTest, ReplicaLeavesADeviceThatIsTooSlowToRejoin) {
   nodes[get_node_index(slow_member.store_id)].stores[0].has_slow_device = true;
   wire::LeaseReport report = make_clean_report(attach_volume(), 1);
   report.stripes[0] = {.is_available = true};
-  report.stripes[0].excluded_slot = 0;
+  report.stripes[0].excluded_slots = {0};
   for (int count = 0; count < 30 && !get_stripe().candidate; ++count) {
     send_report(report);
     run_planner(1s);

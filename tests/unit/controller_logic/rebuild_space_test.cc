@@ -40,10 +40,10 @@ class RebuildSpaceTest : public PlannerTest {
   }
   // Creates a volume whose members are on the nodes with `node_indexes`, in the order of the slots.
   void create_placed_volume(const std::string& name, std::uint64_t size_bytes,
-                            std::array<std::size_t, wire::kMemberCount> node_indexes) {
+                            std::array<std::size_t, kTwoCopies.get_member_count()> node_indexes) {
     VolumeRecord volume =
         create_volume({.name = name, .size_bytes = size_bytes, .stripe_count = 1});
-    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+    for (const std::uint32_t slot : kTwoCopies.get_members())
       volume.stripes[0].members[slot].store_id = get_store(node_indexes[slot]).get_id();
     ASSERT_TRUE(commit_transaction({state.make_write(std::move(volume))}));
   }

@@ -1,4 +1,5 @@
 #include "control_plane/controller/logic/placement/capacity.h"
+#include "support/witness_slot.h"
 #include "unit/controller_logic/planner_fixture.h"
 
 namespace keel::controller {
@@ -34,7 +35,7 @@ TEST_F(RepairTest, WipedNodeOfThreeIsRebuiltOntoItsNewStore) {
   for (const MemberRecord& record : members->records) {
     const Candidate& candidate =
         state.get_volume("a").stripes[record.stripe_index].candidate.value();
-    EXPECT_EQ(record.role == MemberRole::kWitness, candidate.replaced_slot == wire::kWitnessSlot);
+    EXPECT_EQ(record.role == MemberRole::kWitness, candidate.replaced_slot == kWitnessSlot);
   }
   repair_until([&] { return get_status().is_healthy; });
 }
@@ -217,9 +218,9 @@ TEST_F(RepairTest, DrainCancelsAWaitingMoveThatHasBookedItsOnlyTarget) {
   ASSERT_NE(Placer(context).plan_move(volume, 0, 1, [](const auto&) { return true; }), nullptr);
   ASSERT_TRUE(commit_transaction({state.make_write(std::move(volume))}));
 
-  const StoreId drained_id = get_stripe().members[wire::kWitnessSlot].store_id;
+  const StoreId drained_id = get_stripe().members[kWitnessSlot].store_id;
   set_node_state(get_node_index(drained_id), NodeState::kDraining);
-  repair_until([&] { return get_stripe().members[wire::kWitnessSlot].store_id != drained_id; });
+  repair_until([&] { return get_stripe().members[kWitnessSlot].store_id != drained_id; });
 }
 
 TEST_F(RepairTest, RemovalOfADownNodeReplacesItsMembersAtOnce) {

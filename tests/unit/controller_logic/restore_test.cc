@@ -6,6 +6,7 @@
 #include "control_plane/controller/logic/restore/volume_verification.h"
 #include "control_plane/controller/logic/volumes/rollback.h"
 #include "support/known_issue.h"
+#include "support/witness_slot.h"
 #include "unit/controller_logic/planner_fixture.h"
 
 namespace keel::controller {
@@ -129,9 +130,9 @@ class RestoreTest : public PlannerTest {
   }
 
   void add_members_of(const wire::Lease& lease) {
-    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+    for (const std::uint32_t slot : kTwoCopies.get_members()) {
       const auto [member_id, store_id] = lease.stripes[0].capability.members[slot];
-      add_member(get_node_index(store_id), slot == wire::kWitnessSlot ? kWitness : kReplica, 1, 1,
+      add_member(get_node_index(store_id), slot == kWitnessSlot ? kWitness : kReplica, 1, 1,
                  member_id);
     }
   }
@@ -350,21 +351,21 @@ TEST_F(RestoreTest, ReplicaThatASalvageMayHaveDiscardedIsNotChosen) {
 TEST_F(RestoreTest, StaleReplicaIsKeptIfTheWitnessOfTheBackupKnowsTheLastLease) {
   const StripeRecord stripe = get_stripe();
   restore_backup();
-  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+  for (const std::uint32_t slot : kTwoCopies.get_members()) {
     add_member(get_node_index(stripe.members[slot].store_id),
-               slot == wire::kWitnessSlot ? kWitness : kReplica, 1, slot == 0 ? 10 : 20,
+               slot == kWitnessSlot ? kWitness : kReplica, 1, slot == 0 ? 10 : 20,
                stripe.members[slot].member_id);
   }
   set_previous_epoch(get_node_index(stripe.members[0].store_id));
   finish_restore();
   EXPECT_THAT(list_member_nodes(), testing::SizeIs(3));
-  EXPECT_EQ(get_stripe().members.at(get_stripe().excluded_slot), stripe.members[0]);
+  EXPECT_EQ(get_stripe().members.at(get_stripe().excluded_slots.front()), stripe.members[0]);
 }
 
 TEST_F(RestoreTest, OnlySurvivorIsStaleIfTheBackupSaysSo) {
   wire::LeaseReport report = make_clean_report(reach_epoch(), 1);
   report.stripes[0] = {.is_available = true};
-  report.stripes[0].excluded_slot = 1;
+  report.stripes[0].excluded_slots = {1};
   detach_volume(report);
   take_backup();
   const StripeRecord stripe = get_stripe();
@@ -780,7 +781,9 @@ TEST_F(RestoreTest, LoggedLeaseDoesNotVouchForAReplicaThatASalvageMayHaveDiscard
   reach_epoch();
   copy_effect_log();
   restore_backup();
-  const auto [survivor, discarded, witness] = stripe.members;
+  const Member survivor = stripe.members[0];
+  const Member discarded = stripe.members[1];
+  const Member witness = stripe.members[kWitnessSlot];
   add_member(get_node_index(survivor.store_id), kReplica, 1, 30, survivor.member_id);
   add_member(get_node_index(witness.store_id), kWitness, 1, 30);
   add_member(get_node_index(discarded.store_id), kReplica, 0, 20, discarded.member_id);

@@ -8,6 +8,7 @@
 #include "control_plane/controller/logic/repair/salvage.h"
 #include "control_plane/controller/logic/volumes/rollback.h"
 #include "control_plane/controller/logic/volumes/volume_update.h"
+#include "support/witness_slot.h"
 #include "unit/controller_logic/planner_fixture.h"
 
 namespace keel::controller {
@@ -202,7 +203,7 @@ TEST_F(SnapshotTest, AdmissionWaitsUntilNodesHaveFreedADeletion) {
 TEST_F(SnapshotTest, HeartbeatsTellEachMemberWhichSnapshotsToKeep) {
   take_snapshot("first");
   take_snapshot("second");
-  const Member witness = get_stripe().members[wire::kWitnessSlot];
+  const Member witness = get_stripe().members[kWitnessSlot];
   const std::size_t node_index = get_node_index(witness.store_id);
   nodes[node_index].stores[0].reconciled_revision =
       send_heartbeat(node_index).stores[0].members.value().revision;
@@ -288,10 +289,10 @@ TEST_F(SnapshotTest, CloneKeepsItsParentsWitnessUnlessThatIsDown) {
   create_clone();
   EXPECT_EQ(list_store_ids("clone", 3), list_store_ids("a", 3));
 
-  silent_nodes.insert(get_node_index(get_stripe().members[wire::kWitnessSlot].store_id));
+  silent_nodes.insert(get_node_index(get_stripe().members[kWitnessSlot].store_id));
   advance_time(policy.node_timeout);
   expect_three_domains(create_clone({.name = "second"}));
-  EXPECT_TRUE(get_context().is_live(get_stripe("second").members[wire::kWitnessSlot]));
+  EXPECT_TRUE(get_context().is_live(get_stripe("second").members[kWitnessSlot]));
 }
 
 TEST_F(SnapshotTest, DeletionConflictsWithAConcurrentCloneOrAttach) {
@@ -317,13 +318,13 @@ TEST_F(SnapshotTest, CloneIsRefusedUntilBothReplicasOfEveryStripeHaveTheSnapshot
   send_report(make_clean_report(lease, ++report_number));
   wire::LeaseReport report = make_snapshot_report();
   report.stripes[1].is_clean = false;
-  report.stripes[1].excluded_slot = 0;
+  report.stripes[1].excluded_slots = {0};
   send_report(report);
   EXPECT_ERROR(create_clone(), kBusy, "both replicas");
   EXPECT_TRUE(attach_volume("a@first").is_read_only());
 
   report = make_clean_report(lease, ++report_number);
-  report.stripes[0] = {.is_available = true, .excluded_slot = 0};
+  report.stripes[0] = {.is_available = true, .excluded_slots = {0}};
   report.stripes[1].is_clean = false;  // Its witness is down.
   send_report(report);
   create_clone();
@@ -515,7 +516,7 @@ TEST_F(RollbackTest, AttachmentWhoseLeaseHasEndedStillPreventsIt) {
 TEST_F(RollbackTest, WaitsUntilARepairLeaseHasFencedAReleasedHolder) {
   attach_volume();
   execute_plan([](const Context& context) { return plan_release(context.state, "host"); });
-  silent_nodes.insert(get_node_index(get_stripe().members[wire::kWitnessSlot].store_id));
+  silent_nodes.insert(get_node_index(get_stripe().members[kWitnessSlot].store_id));
   advance_time(policy.node_timeout);
   EXPECT_ERROR(execute_rollback(make_request("first")), kBusy, "previous holder");
 
@@ -617,7 +618,7 @@ TEST_F(RollbackTest, WaitsUntilBothReplicasHaveTheSnapshot) {
   request_snapshot("third");
   wire::LeaseReport report = make_snapshot_report();
   report.stripes[1].is_clean = false;
-  report.stripes[1].excluded_slot = 0;
+  report.stripes[1].excluded_slots = {0};
   send_report(report);
   report.report_number = ++report_number;
   report.is_releasable = true;

@@ -140,7 +140,7 @@ TEST_F(StalledRepairsTest, CandidateThatWaitsForAResyncIsKept) {
   create_small_volume("a");
   wire::LeaseReport report = make_clean_report(attach_volume(), 1);
   report.stripes[0].is_clean = false;
-  report.stripes[0].excluded_slot = 1;
+  report.stripes[0].excluded_slots = {1};
   report.is_releasable = true;
   detach_volume(report);
   set_node_state(get_node_index(get_stripe().members[0].store_id), api::NodeState::kDraining);

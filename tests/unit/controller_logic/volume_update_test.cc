@@ -171,7 +171,7 @@ TEST_F(VolumeUpdateTest, IncreaseThatNeedsOtherStoresIsGrantedAfterTheMoves) {
             (Allocation{kGiB, 100'000}));
   EXPECT_ERROR(create_reserved_volume("late", 100'000), kInsufficientCapacity, "booked IOPS");
   EXPECT_ERROR(update_volume({.size_bytes = 2 * kGiB}), kConflict, "still moving");
-  for (std::uint32_t move = 0; move < wire::kMemberCount; ++move) {
+  for (std::uint32_t move = 0; move < kTwoCopies.get_member_count(); ++move) {
     EXPECT_EQ(send_report(make_clean_report(lease, ++report_number))
                   .grants.at(0)
                   .capability.qos.reservation_iops,

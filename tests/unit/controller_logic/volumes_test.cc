@@ -1,4 +1,5 @@
 #include "control_plane/controller/logic/placement/placement.h"
+#include "support/witness_slot.h"
 #include "unit/controller_logic/logic_fixture.h"
 
 namespace keel::controller {
@@ -150,7 +151,7 @@ TEST_F(VolumesTest, AdmissionBooksBaseShiftedWitnessAndRecoveryIops) {
     return get_booked_iops(get_context(), state.get_store(get_stripe().members[slot].store_id));
   };
   EXPECT_EQ(get_member_iops(0), 8400 * 145 / 100 + 10'000);  // With the least headroom.
-  EXPECT_EQ(get_member_iops(wire::kWitnessSlot), 8400 + 10'000);
+  EXPECT_EQ(get_member_iops(kWitnessSlot), 8400 + 10'000);
 
   Booking booking;
   booking.add_demand({.base_iops = 100, .shifted_iops = 300});

@@ -205,8 +205,8 @@ TEST_F(CapsTest, WritesOfAJointViewDoNotConfine) {
   wire::Capability& capability = grant.capability;
   capability.issued_revision = get_successor(capability.issued_revision);
   capability.replaced_slot = 1;
-  capability.members[wire::kCandidateSlot] = {MemberId{9}, capability.members[2].store_id};
-  grant.endpoints[wire::kCandidateSlot] = grant.endpoints[2];
+  capability.members[kCandidateSlot] = {MemberId{9}, capability.members[2].store_id};
+  grant.endpoints[kCandidateSlot] = grant.endpoints[2];
   ++grant.membership_version;
   grant.member_signatures.fill(wire::sign_capability(kNodeKey, capability));
   client.get_volume().update_grants(lease.stripes);

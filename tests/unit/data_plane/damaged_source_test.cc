@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "support/witness_slot.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -33,7 +34,7 @@ TEST_F(ManyCorruptBlocksTest, ReadFailsAndTheIntactBlocksRegainTheirRedundancy) 
   ASSERT_TRUE(client_.submit(Operation::kRead, 0, kChunkBytes).is_ok());
   const auto has_rejoined = [&] {
     const wire::StripeReport report = client_.get_volume().get_report().stripes.front();
-    return report.is_available && report.excluded_slot == wire::kWitnessSlot;
+    return report.is_available && report.excluded_slots == SlotSet{kWitnessSlot};
   };
   ASSERT_TRUE(cluster_.loop.run_until(has_rejoined, 120s));
   client_.wait_for_requests();
@@ -58,7 +59,7 @@ TEST(RefusedMemberTest, IsAwaitedUntilTheControllerGivesItUp) {
   cluster.loop.run_for(60s);
   EXPECT_FALSE(client.requests.back().code);
 
-  grant.given_up_slot_mask = 1U << 1;
+  grant.given_up_slots = {1};
   client.get_volume().update_grants(lease.stripes);
   client.wait_for_requests();
   EXPECT_EQ(client.requests.back().code, StatusCode::kCorrupt);
@@ -88,7 +89,7 @@ wire::Lease make_lease_with_source(std::uint32_t node_index, std::uint32_t strip
   wire::Lease lease =
       TestCluster::make_lease(stripe_count, {}, LeaseEpoch{1}, VolumeId{node_index + 1});
   for (wire::StripeGrant& grant : lease.stripes) {
-    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+    for (const std::uint32_t slot : kTwoCopies.get_members()) {
       const std::uint32_t index = slot == 1 ? 1 : node_index;
       grant.capability.members[slot].store_id = StoreId{index + 1};
       grant.endpoints[slot] = TestCluster::get_endpoint(index);

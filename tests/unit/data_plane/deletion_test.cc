@@ -56,7 +56,7 @@ TEST(DeletionTest, FreeingAVolumeLeavesTheP99OfItsNeighborAlone) {
 
   MemberList list{.revision = Revision{11}, .deleted_member_ids = std::vector<MemberId>{}};
   for (const wire::StripeGrant& grant : lease.stripes)
-    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+    for (const std::uint32_t slot : kTwoCopies.get_members())
       list.deleted_member_ids->push_back(grant.capability.members[slot].member_id);
   for (const std::uint32_t index : {0, 1, 2})
     cluster.get_node(index).shard->reconcile_members(list);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "support/known_issue.h"
+#include "support/witness_slot.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -95,7 +96,7 @@ TEST(FullStoreTest, LargeTrimsOfUnwrittenSpaceLeaveTheReserveForATrimOfData) {
 // A witness lacks the earlier writes, so it cannot omit a trim where its map has no page.
 TEST(FullStoreTest, LargeTrimsOfUnwrittenSpaceSucceedOnAFullWitness) {
   TestCluster cluster;
-  install_small_disk(cluster, wire::kWitnessSlot);
+  install_small_disk(cluster, kWitnessSlot);
   TestClient client{cluster, TestCluster::make_lease(1)};
   cluster.kill_node(1);
   ASSERT_TRUE(client.submit(Operation::kWrite, 0, 24 * kMiB, 2).is_ok());
@@ -109,7 +110,7 @@ TEST(FullStoreTest, LargeTrimsOfUnwrittenSpaceSucceedOnAFullWitness) {
 
 TEST(FullStoreTest, LargeTrimsOnAFullWitnessReachTheStaleReplica) {
   TestCluster cluster;
-  install_small_disk(cluster, wire::kWitnessSlot);
+  install_small_disk(cluster, kWitnessSlot);
   TestClient client{cluster, TestCluster::make_lease(1)};
   const auto get_offset = [](std::uint64_t index) { return (32 + 8 * index) * kMiB + kBlockBytes; };
   for (std::uint64_t index = 0; index < 120; ++index)
@@ -202,7 +203,7 @@ TEST(FullStoreTest, AReadBehindAFailedWriteReturnsTheOldDataDespiteALaterTrim) {
 
 TEST(FullStoreTest, ReadsAndTrimsOvertakeWritesThatWaitForAFullWitnessUnlessTheyOverlap) {
   TestCluster cluster;
-  install_small_disk(cluster, wire::kWitnessSlot);
+  install_small_disk(cluster, kWitnessSlot);
   TestClient client{cluster, TestCluster::make_lease(1)};
   client.run(Operation::kWrite, 0, 2 * kBlockBytes, 1);
   cluster.kill_node(1);
@@ -227,7 +228,7 @@ TEST(FullStoreTest, ReadsAndTrimsOvertakeWritesThatWaitForAFullWitnessUnlessThey
 
 TEST(FullStoreTest, AWriteFailsIfTheWitnessStaysFullWhileTheReplicaIsDown) {
   TestCluster cluster;
-  install_small_disk(cluster, wire::kWitnessSlot);
+  install_small_disk(cluster, kWitnessSlot);
   TestClient client{cluster, TestCluster::make_lease(1)};
   cluster.kill_node(1);
   ASSERT_TRUE(client.submit(Operation::kWrite, 0, 24 * kMiB, 2).is_ok());
@@ -243,7 +244,7 @@ TEST(FullStoreTest, AWriteFailsIfTheWitnessStaysFullWhileTheReplicaIsDown) {
 
 TEST(FullStoreTest, AWriteThatWaitsForALongSyncSurvivesItsInterruption) {
   TestCluster cluster;
-  install_small_disk(cluster, wire::kWitnessSlot);
+  install_small_disk(cluster, kWitnessSlot);
   TestClient client{cluster, TestCluster::make_lease(1)};
   cluster.kill_node(1);
   ASSERT_TRUE(client.submit(Operation::kWrite, 0, 24 * kMiB, 2).is_ok());
@@ -261,7 +262,7 @@ TEST(FullStoreTest, AWriteThatWaitsForALongSyncSurvivesItsInterruption) {
 TEST(FullStoreTest, AWriteFailsIfTheWitnessAndTheStaleReplicaAreBothFull) {
   TestCluster cluster;
   install_small_disk(cluster, 1);
-  install_small_disk(cluster, wire::kWitnessSlot);
+  install_small_disk(cluster, kWitnessSlot);
   TestClient client{cluster, TestCluster::make_lease(1)};
   client.run(Operation::kWrite, 0, 8 * kMiB, 1);
   cluster.kill_node(1);
@@ -455,8 +456,7 @@ class AdoptedTailTest : public testing::Test {
       cluster_.network.reset_connections(host, 1);
       cluster_.network.unblock_link(kClientHost, host);
     }
-    ASSERT_EQ(cluster_.get_node(wire::kWitnessSlot).store->list_members().at(0)->get_tail_size(),
-              8);
+    ASSERT_EQ(cluster_.get_node(kWitnessSlot).store->list_members().at(0)->get_tail_size(), 8);
 
     TestClient neighbor{cluster_, TestCluster::make_lease(1, {}, LeaseEpoch{1}, VolumeId{2})};
     fill_store(neighbor);
@@ -532,7 +532,7 @@ TEST_F(AdoptedTailPartitionTest, TwoMembersServeAReadIfOneIsFull) {
 
 TEST(FullStoreTest, AReplicaWithSlowMediaRejoinsOnceTheWitnessIsFull) {
   TestCluster cluster;
-  install_small_disk(cluster, wire::kWitnessSlot);
+  install_small_disk(cluster, kWitnessSlot);
   TestClient client{cluster, TestCluster::make_lease(1)};
   cluster.get_node(1).device.set_options({.latency = {.minimum = 60ms, .maximum = 60ms}});
   ASSERT_TRUE(client.submit(Operation::kWrite, 0, 20 * kMiB, 1).is_ok());

@@ -37,7 +37,7 @@ class IsolationTest : public testing::Test, private client::VolumeObserver {
     wire::StripeGrant& grant = lease.stripes.front();
     grant.p99_budget_us += extra_budget / 1us;
     lease.volume_id = grant.capability.volume_id = VolumeId{2};
-    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+    for (const std::uint32_t slot : kTwoCopies.get_members()) {
       grant.capability.members[slot].member_id = MemberId{100 + slot};
     }
     grant.member_signatures.fill(wire::sign_capability(kNodeKey, grant.capability));

@@ -23,8 +23,8 @@ TEST(SwapReadTest, AReadThatWasAnsweredDuringASwapCompletesAfterIt) {
   cluster.kill_node(1);
   client.run(Operation::kWrite, 0, kBlockBytes, 1);
   capability.replaced_slot = 1;
-  capability.members[wire::kCandidateSlot] = {MemberId{9}, capability.members[0].store_id};
-  grant.endpoints[wire::kCandidateSlot] = grant.endpoints[0];
+  capability.members[kCandidateSlot] = {MemberId{9}, capability.members[0].store_id};
+  grant.endpoints[kCandidateSlot] = grant.endpoints[0];
   publish_membership();
   ASSERT_TRUE(cluster.loop.run_until(
       [&] {
@@ -37,7 +37,7 @@ TEST(SwapReadTest, AReadThatWasAnsweredDuringASwapCompletesAfterIt) {
   cluster.loop.run_for(1s);
   ASSERT_FALSE(client.requests.back().code);
 
-  capability.members[1] = std::exchange(capability.members[wire::kCandidateSlot], {});
+  capability.members[1] = std::exchange(capability.members[kCandidateSlot], {});
   grant.endpoints[1] = grant.endpoints[0];
   publish_membership();
   cluster.loop.run_for(1s);

@@ -85,7 +85,7 @@ wire::Lease TestCluster::make_lease(std::uint32_t stripe_count, const qos::Setti
                         .stripe_count = stripe_count,
                         .volume_block_count = kVolumeBytes / kBlockBytes,
                         .qos = settings};
-    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+    for (const std::uint32_t slot : kTwoCopies.get_members()) {
       const std::uint32_t node_index = (stripe_index + slot) % 3;
       grant.capability.members[slot] = {
           MemberId{1000 * (to_integer(volume_id) - 1) + 10 * stripe_index + slot + 1},

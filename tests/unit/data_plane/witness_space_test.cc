@@ -1,3 +1,4 @@
+#include "support/witness_slot.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -8,7 +9,7 @@ constexpr std::uint64_t kMiB = 1 << 20;
 TEST(WitnessSpaceTest, WitnessStopsAtItsQuotaPlusTheSharedSpace) {
   TestCluster cluster;
   TestClient client{cluster, TestCluster::make_lease(1)};
-  shard::Shard& witness = *cluster.get_node(wire::kWitnessSlot).shard;
+  shard::Shard& witness = *cluster.get_node(kWitnessSlot).shard;
   witness.set_witness_space(8 * kMiB);
   cluster.kill_node(0);
 

@@ -16,7 +16,7 @@ KEEL_JSON_FIELDS(security::WrappedKey, cluster_key_id, ciphertext);
 KEEL_JSON_FIELDS(controller::Member, member_id, store_id, is_lost, destination, is_given_up);
 KEEL_JSON_FIELDS(controller::Candidate, member, replaced_slot);
 KEEL_JSON_FIELDS(controller::StripeRecord, members, candidate, membership_version, grant_revision,
-                 is_clean, is_available, excluded_slot, snapshot_block_count, origin_sequence,
+                 is_clean, is_available, excluded_slots, snapshot_block_count, origin_sequence,
                  replicated_snapshot_id, member_progress, ancestors, allocated_bytes,
                  has_final_progress, is_progress_complete, awaited_member, abandoned_members,
                  replaced_member, full_member_id, initial_generations, is_isolated,
@@ -73,10 +73,19 @@ using api::Layout;
 
 // A record is CBOR, with its fields stored by position. A release that adds fields appends them and
 // raises the version. They have their defaults in a record of an earlier version.
-constexpr std::uint32_t kFormatVersion = 3;
+constexpr std::uint32_t kFormatVersion = 4;
 
 void require(bool condition, std::string_view reason) {
   if (!condition) throw Error(StatusCode::kInternal, std::string{reason});
+}
+
+// Before version 4, the field of excluded_slots had the number of one slot, and not a mask.
+void convert_excluded_slots(VolumeRecord& volume) {
+  for (StripeRecord& stripe : volume.stripes) {
+    const std::uint32_t slot = stripe.excluded_slots.get_mask();
+    stripe.excluded_slots =
+        kTwoCopies.is_replica(slot) ? SlotSet{slot} : kTwoCopies.get_witnesses();
+  }
 }
 
 template <typename T>
@@ -94,14 +103,19 @@ T decode_envelope(const std::string& value) {
   }
   T record;
   api::read_value<Layout::kPositional>(envelope[1], {}, record);
+  if constexpr (std::same_as<T, VolumeRecord>) {
+    if (envelope[0] < 4) convert_excluded_slots(record);
+  }
   return record;
 }
 
 bool is_valid_stripe(const StripeRecord& stripe) {
-  bool is_valid = true;
+  const QuorumLayout layout = stripe.get_layout();
+  bool is_valid = stripe.members.size() == layout.get_member_count();
+  if (!is_valid) return false;
   visit_members(stripe, [&](const Member& member, std::uint32_t slot) {
-    is_valid &=
-        member.member_id != MemberId{} && member.store_id != StoreId{} && slot < wire::kMemberCount;
+    is_valid &= member.member_id != MemberId{} && member.store_id != StoreId{} &&
+                slot < stripe.members.size();
   });
   return is_valid;
 }

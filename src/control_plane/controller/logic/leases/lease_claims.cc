@@ -114,7 +114,7 @@ std::optional<Candidate> find_requested_swap(const wire::LeaseReport& report,
       report.stripes[capability.stripe_index].swap_membership_version != grant.membership_version) {
     return std::nullopt;
   }
-  const auto [member_id, store_id] = capability.members[wire::kCandidateSlot];
+  const auto [member_id, store_id] = capability.members[kCandidateSlot];
   return Candidate{{member_id, store_id}, capability.replaced_slot};
 }
 
@@ -151,7 +151,9 @@ VolumeRecord apply_claim(const Context& context, const api::HolderReport& report
   volume.stripes.resize(claim.stripes.size());
   for (const wire::StripeGrant& grant : claim.stripes) {
     StripeRecord& stripe = volume.stripes[grant.capability.stripe_index];
-    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+    const QuorumLayout layout = grant.capability.get_layout();
+    if (stripe.get_layout() != layout) stripe = make_stripe(layout);
+    for (const std::uint32_t slot : layout.get_members())
       stripe.members[slot] = {grant.capability.members[slot].member_id,
                               grant.capability.members[slot].store_id};
     stripe.candidate = find_requested_swap(report.report, grant);

@@ -31,13 +31,19 @@ Revision get_issued_revision(const ClusterState& state, const StripeRecord& stri
   return revision;
 }
 
+// Calls visitor(member, slot) for the members, then for any candidate with kCandidateSlot.
+void visit_grant_slots(const StripeRecord& stripe, auto&& visitor) {
+  for (const std::uint32_t slot : stripe.get_layout().get_members())
+    visitor(stripe.members[slot], slot);
+  if (stripe.candidate) visitor(stripe.candidate->member, kCandidateSlot);
+}
+
 void sign_grant(const Context& context, const StripeRecord& stripe, wire::StripeGrant& grant) {
   grant.signature = wire::sign_capability(context.cluster_secret, grant.capability);
-  std::size_t index = 0;
-  visit_members(stripe, [&](const Member& member, std::uint32_t) {
+  visit_grant_slots(stripe, [&](const Member& member, std::uint32_t slot) {
     const wire::NodeKey key = wire::derive_node_key(
         context.cluster_secret, context.state.get_store(member.store_id).node_name);
-    grant.member_signatures[index++] = wire::sign_capability(key, grant.capability);
+    grant.member_signatures[slot] = wire::sign_capability(key, grant.capability);
   });
 }
 
@@ -58,13 +64,13 @@ wire::StripeGrant build_grant(const Context& context, const VolumeRecord& volume
       .qos = volume.get_granted_qos(),
       .origin = volume.get_origin(stripe),
       .is_read_only = volume.is_reader,
+      .copy_count = stripe.get_layout().get_copy_count(),
       .ancestors = stripe.ancestors.value_or(Ancestors{})};
-  std::size_t index = 0;
-  visit_members(stripe, [&](const Member& member, std::uint32_t) {
-    grant.capability.members[index] = {member.member_id, member.store_id};
+  visit_grant_slots(stripe, [&](const Member& member, std::uint32_t slot) {
+    grant.capability.members[slot] = {member.member_id, member.store_id};
     const StoreRecord& store = context.state.get_store(member.store_id).record;
-    grant.first_generations[index] = store.first_generation;
-    grant.endpoints[index++] = store.heartbeat.endpoint;
+    grant.first_generations[slot] = store.first_generation;
+    grant.endpoints[slot] = store.heartbeat.endpoint;
   });
   sign_grant(context, stripe, grant);
   grant.member_progress = stripe.member_progress;
@@ -72,8 +78,7 @@ wire::StripeGrant build_grant(const Context& context, const VolumeRecord& volume
   grant.abandoned_members = stripe.abandoned_members;
   grant.membership_version = stripe.membership_version;
   grant.needs_inspection = needs_inspection(context.state, stripe);
-  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
-    grant.given_up_slot_mask |= stripe.members[slot].is_given_up ? 1U << slot : 0;
+  grant.given_up_slots = stripe.filter_slots(&Member::is_given_up);
   grant.avoided_slot = find_avoided_slot(context.state, stripe);
   grant.p99_budget_us = volume.tier.p99_budget_us;
   if (volume.lease.attach_epoch != volume.lease.epoch)
@@ -154,17 +159,17 @@ void apply_stripe_report(const ClusterState& state, const wire::StripeReport& re
   stripe.full_member_id = report.full_member_id;
   stripe.is_isolated = report.is_isolated.value_or(false);
   stripe.needs_replica_renewal = report.needs_replica_renewal.value_or(false);
-  if (report.is_available) stripe.excluded_slot = report.excluded_slot;
-  if (report.member_progress && report.member_progress->size() <= wire::kMemberCount) {
+  if (report.is_available) stripe.excluded_slots = report.excluded_slots;
+  if (report.member_progress && report.member_progress->size() <= stripe.members.size()) {
     stripe.member_progress = *report.member_progress;
     stripe.has_final_progress = true;
   }
   apply_absences(report, stripe);
 }
 
-// Unlike is_clean, this does not depend on the witness.
-bool has_current_replicas(const wire::StripeReport& report) {
-  return report.is_available && report.excluded_slot == wire::kWitnessSlot &&
+// Unlike is_clean, this does not depend on the witnesses.
+bool has_current_replicas(const wire::StripeReport& report, QuorumLayout layout) {
+  return report.is_available && report.excluded_slots == layout.get_witnesses() &&
          !report.swap_membership_version;
 }
 
@@ -175,7 +180,7 @@ void apply_report(const ClusterState& state, const wire::LeaseReport& report, Vo
   for (std::size_t index = 0; index < report.stripes.size(); ++index) {
     StripeRecord& stripe = volume.stripes[index];
     apply_stripe_report(state, report.stripes[index], stripe);
-    if (has_current_replicas(report.stripes[index]))
+    if (has_current_replicas(report.stripes[index], stripe.get_layout()))
       stripe.replicated_snapshot_id = volume.get_last_complete_snapshot_id();
   }
   volume.lease.report_number = report.report_number;

@@ -52,7 +52,7 @@ std::optional<std::string> describe_replacement_wait(const Context& context,
 std::optional<std::string> describe_repair_wait(const Context& context, const VolumeRecord& volume,
                                                 std::size_t stripe_index) {
   const StripeRecord& stripe = volume.stripes[stripe_index];
-  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+  for (const std::uint32_t slot : stripe.get_layout().get_members()) {
     if (get_member_urgency(context, stripe.members[slot]) != Urgency::kLoss) continue;
     if (auto wait = describe_replacement_wait(context, volume, stripe_index, slot)) return wait;
   }

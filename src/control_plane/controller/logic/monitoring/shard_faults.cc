@@ -45,11 +45,11 @@ std::vector<ShardFault> list_shard_faults(const Context& context, const VolumeRe
   for (const StripeRecord& stripe : volume.stripes) {
     // This check keeps the report of a healthy volume from looking up all its stores.
     if (stripe.is_clean && activity.request_count > 0) continue;
-    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+    for (const std::uint32_t slot : stripe.get_layout().get_members()) {
       const Member& member = stripe.members[slot];
       const bool is_unreachable =
           member.is_lost || context.is_down(context.state.get_store(member.store_id));
-      if (!is_unreachable && (slot != stripe.excluded_slot || slot == wire::kWitnessSlot)) continue;
+      if (!is_unreachable && !stripe.get_quorum().get_excluded_replicas().contains(slot)) continue;
       ShardFault fault = make_fault(
           context.state, member, is_unreachable ? FaultCause::kUnreachable : FaultCause::kExcluded);
       if (!absl::c_linear_search(faults, fault)) faults.push_back(std::move(fault));

@@ -34,8 +34,9 @@ Health get_stripe_health(const Context& context, const VolumeRecord& volume,
     live_count += context.is_up(store) && !member.is_lost;
     is_confirmed &= !context.awaits_confirmation(volume, store);
   }
-  if (live_count < 2 || !stripe.is_available) return Health::kUnavailable;
-  if (live_count < wire::kMemberCount || !stripe.is_clean || stripe.is_repairing() ||
+  if (live_count < stripe.get_layout().get_copy_count() || !stripe.is_available)
+    return Health::kUnavailable;
+  if (live_count < stripe.members.size() || !stripe.is_clean || stripe.is_repairing() ||
       needs_inspection(context.state, stripe)) {
     return Health::kDegraded;
   }
@@ -45,13 +46,15 @@ Health get_stripe_health(const Context& context, const VolumeRecord& volume,
 api::StripeInfo describe_stripe(const Context& context, const VolumeRecord& volume,
                                 const StripeRecord& stripe) {
   using enum api::SlotRole;
-  constexpr std::array kRoles{kReplica, kReplica, kWitness, kCandidate};
+
   api::StripeInfo info{get_stripe_health(context, volume, stripe), stripe.membership_version};
-  visit_members(stripe, [&](const Member& member, std::uint32_t) {
+  visit_members(stripe, [&](const Member& member, std::uint32_t slot) {
     const StoreEntry& store = context.state.get_store(member.store_id);
-    info.members.push_back({member.member_id, kRoles[info.members.size()], member.store_id,
-                            store.node_name, store.shard_index,
-                            context.is_up(store) && !member.is_lost});
+    const api::SlotRole role = &member != &stripe.members[slot]       ? kCandidate
+                               : stripe.get_layout().is_witness(slot) ? kWitness
+                                                                      : kReplica;
+    info.members.push_back({member.member_id, role, member.store_id, store.node_name,
+                            store.shard_index, context.is_up(store) && !member.is_lost});
   });
   return info;
 }
@@ -221,12 +224,12 @@ void sum_capacities(const Context& context, ClusterStatus& status) {
     domains.insert(store.failure_domain);
   }
   status.reservable_iops = status.reserved_iops;
-  if (domains.size() < wire::kMemberCount) {
+  if (domains.size() < kTwoCopies.get_member_count()) {
     // Nodes that have never sent a heartbeat are unknown, and cause no other problem.
     if (!status.problems.empty()) return;
     return add_problem(status, fmt::format("a volume needs {} failure domains with an active node, "
                                            "and the cluster has {}",
-                                           wire::kMemberCount, domains.size()));
+                                           kTwoCopies.get_member_count(), domains.size()));
   }
   for (const StoreEntry* store : stores) {
     const std::uint64_t capacity_iops = store->record.heartbeat.capacity_iops;

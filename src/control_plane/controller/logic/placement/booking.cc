@@ -30,14 +30,14 @@ std::uint64_t get_snapshot_bytes(const VolumeRecord& volume, const StripeRecord&
 
 Demand get_demand_for_size(const VolumeRecord& volume, const StripeRecord& stripe,
                            std::uint32_t slot, std::uint64_t size_bytes) {
-  if (volume.is_reader) return {.is_witness = slot == wire::kWitnessSlot};
+  if (volume.is_reader) return {.is_witness = stripe.get_layout().is_witness(slot)};
   const std::uint64_t stripe_count = volume.stripes.size();
   const std::uint64_t base_iops = divide_rounding_up(volume.qos.reservation_iops, stripe_count);
   const std::uint64_t data_bytes = get_stripe_block_count(size_bytes, volume) * kBlockBytes;
   const std::uint64_t stripe_bytes = data_bytes + get_map_bytes(data_bytes);
   const std::uint64_t snapshot_bytes = get_snapshot_bytes(volume, stripe, data_bytes);
   const std::uint64_t reserved_bytes = shard::kReservedBlocksPerMember * kBlockBytes;
-  if (slot == wire::kWitnessSlot) {
+  if (stripe.get_layout().is_witness(slot)) {
     const std::uint64_t quota_bytes = stripe_bytes / shard::kWitnessQuotaDivisor;
     return {.is_witness = true,
             .base_iops = base_iops,

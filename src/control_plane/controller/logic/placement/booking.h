@@ -14,7 +14,7 @@ namespace keel::controller {
 
 // The hash of a failure domain's name. A collision would only treat two domains as one.
 enum class DomainId : std::uint64_t {};
-using DomainList = boost::container::static_vector<DomainId, 3>;
+using DomainList = boost::container::static_vector<DomainId, kMemberCountMax>;
 
 // What one member needs from its store.
 struct Demand {

@@ -31,9 +31,9 @@ const StoreEntry* MoveBatch::move_member(const StoreEntry& source, MemberId memb
                                    ? *context_.state.find_volume(key.volume_id)
                                    : changed->second;
   const StripeRecord& stripe = volume.stripes[key.stripe_index];
-  key.slot =
-      std::ranges::find(stripe.members, member_id, &Member::member_id) - stripe.members.begin();
-  if (key.slot == wire::kMemberCount) return nullptr;  // A candidate, or a replaced member.
+  const std::optional<std::uint32_t> slot = stripe.find_slot(member_id);
+  if (!slot) return nullptr;  // A candidate, or a replaced member.
+  key.slot = *slot;
   const auto last_move = move_times_.find(key);
   const bool has_moved = last_move != move_times_.end() && last_move->second.member_id != member_id;
   if (has_moved || !is_movable(volume, stripe, key.slot)) return nullptr;
@@ -72,7 +72,7 @@ bool MoveBatch::is_movable(const VolumeRecord& volume, const StripeRecord& strip
   };
   // A holder does not sync a replica whose device is very slow, so its stripe never becomes clean.
   const bool is_left_out =
-      stripe.is_available && stripe.excluded_slot == slot &&
+      stripe.is_available && stripe.excluded_slots.contains(slot) &&
       context_.state.get_store(stripe.members[slot].store_id).record.heartbeat.has_slow_device;
   return !volume.is_reader && !volume.interim_allocation && !volume.lease.is_report_requested &&
          (stripe.is_clean || is_left_out) && !stripe.candidate && !stripe.has_destination() &&

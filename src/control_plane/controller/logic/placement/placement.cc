@@ -38,10 +38,13 @@ double get_weighted_utilization(std::initializer_list<Resource> resources) {
   return weight_sum > 0 ? utilization_sum / weight_sum : 0;
 }
 
-// The first replica of a new stripe is chosen before the domain of the second is known.
-Demand get_first_replica_demand(const VolumeRecord& volume, const StoreEntry& second_replica) {
-  Demand demand = get_demand(volume, volume.stripes.front(), 0);
-  demand.replica_domains = {second_replica.domain_id};
+// The replicas of a new stripe are chosen before the domains of the later ones are known. Returns
+// the demand of the one in `slot` if the next is on `next_replica`.
+Demand get_earlier_replica_demand(const ClusterState& state, const VolumeRecord& volume,
+                                  const StripeRecord& stripe, std::uint32_t slot,
+                                  const StoreEntry& next_replica) {
+  Demand demand = state.get_member_demand(volume, stripe, slot);
+  demand.replica_domains.push_back(next_replica.domain_id);
   return demand;
 }
 
@@ -84,7 +87,7 @@ void require_known_capacity(const Context& context) {
 struct Placer::Search {
   template <typename T>
   using MemberList =
-      boost::container::static_vector<T, std::size_t{kStripeCountMax} * wire::kMemberCount>;
+      boost::container::static_vector<T, std::size_t{kStripeCountMax} * (kCopyCountMax + 1)>;
 
   Demand demand;
   Host* host = nullptr;
@@ -127,7 +130,7 @@ Placer::Placer(const Context& context)
 
 void Placer::place_volume(VolumeRecord& volume) {
   for (StripeRecord& stripe : volume.stripes) {
-    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+    for (const std::uint32_t slot : stripe.get_layout().get_members())
       place_member(volume, stripe, slot);
     book_stripes(volume, {&stripe, 1}, &Booking::add_demand);
   }
@@ -137,7 +140,9 @@ void Placer::place_volume(VolumeRecord& volume) {
 void Placer::relocate_volume(VolumeRecord& volume) {
   book_stripes(volume, volume.stripes, &Booking::remove_demand);
   for (StripeRecord& stripe : volume.stripes) {
-    stripe = {.membership_version = stripe.membership_version};
+    const std::uint64_t membership_version = stripe.membership_version;
+    stripe = make_stripe(stripe.get_layout());
+    stripe.membership_version = membership_version;
     stripe.raise_membership_version();
   }
   place_volume(volume);
@@ -147,31 +152,50 @@ void Placer::place_member(VolumeRecord& volume, StripeRecord& stripe, std::uint3
   const Search search = start_search(volume, stripe, slot);
   Target* target = find_target(search, [&](const Target& option) {
     return has_free_iops(option, search.demand) && has_free_bytes(option, search.demand, 0) &&
-           (slot != 1 || has_free_iops(get_target(stripe.members[0].store_id),
-                                       get_first_replica_demand(volume, *option.store)));
+           !find_exceeded_replica(volume, stripe, slot, *option.store);
   });
-  if (target == nullptr) refuse_member(volume, stripe, search);
+  if (target == nullptr) refuse_member(volume, stripe, slot, search);
   add_host_member(search, *target);
   stripe.members[slot] = {context_.generate_id<MemberId>(), target->store->get_id()};
 }
 
+std::optional<std::uint32_t> Placer::find_exceeded_replica(const VolumeRecord& volume,
+                                                           const StripeRecord& stripe,
+                                                           std::uint32_t slot,
+                                                           const StoreEntry& store) {
+  if (stripe.get_layout().is_witness(slot)) return std::nullopt;
+  for (std::uint32_t earlier_slot = 0; earlier_slot < slot; ++earlier_slot) {
+    if (!has_free_iops(
+            get_target(stripe.members[earlier_slot].store_id),
+            get_earlier_replica_demand(context_.state, volume, stripe, earlier_slot, store)))
+      return earlier_slot;
+  }
+  return std::nullopt;
+}
+
+void Placer::place_clone_witness(VolumeRecord& clone, std::size_t stripe_index,
+                                 std::uint32_t slot) {
+  StripeRecord& stripe = clone.stripes[stripe_index];
+  StoreId& witness_store_id = stripe.members[slot].store_id;
+  const Search search = start_search(clone, stripe, slot);
+  const auto is_admitted = [&](const Target& option) {
+    return has_free_iops(option, search.demand) && has_free_bytes(option, search.demand, 0);
+  };
+  const FamilyKey family_key = make_family_key(clone, stripe_index, slot);
+  load_family_stores(family_key).try_emplace(witness_store_id);
+  const Target* witness = find_family_target(search, family_key, [&](const Target& option) {
+    return is_admitted(option) &&
+           get_booked_share(context_, *option.store, option.get_booking()) <= kFamilyBookedShareMax;
+  });
+  if (witness == nullptr) witness = find_target(search, is_admitted);
+  if (witness != nullptr) witness_store_id = witness->store->get_id();
+}
+
 void Placer::place_clone(VolumeRecord& clone) {
   for (std::size_t index = 0; index < clone.stripes.size(); ++index) {
-    StripeRecord& stripe = clone.stripes[index];
-    StoreId& witness_store_id = stripe.members[wire::kWitnessSlot].store_id;
-    const Search search = start_search(clone, stripe, wire::kWitnessSlot);
-    const auto is_admitted = [&](const Target& option) {
-      return has_free_iops(option, search.demand) && has_free_bytes(option, search.demand, 0);
-    };
-    const FamilyKey family_key = make_family_key(clone, index, wire::kWitnessSlot);
-    load_family_stores(family_key).try_emplace(witness_store_id);
-    const Target* witness = find_family_target(search, family_key, [&](const Target& option) {
-      return is_admitted(option) && get_booked_share(context_, *option.store,
-                                                     option.get_booking()) <= kFamilyBookedShareMax;
-    });
-    if (witness == nullptr) witness = find_target(search, is_admitted);
-    if (witness != nullptr) witness_store_id = witness->store->get_id();
-    book_stripes(clone, {&stripe, 1}, &Booking::add_demand);
+    for (const std::uint32_t slot : clone.get_layout().get_witnesses())
+      place_clone_witness(clone, index, slot);
+    book_stripes(clone, {&clone.stripes[index], 1}, &Booking::add_demand);
   }
   require_space(clone, "a clone starts on its parent's shards, and");
   move_excess_members(clone);
@@ -188,12 +212,12 @@ void Placer::admit_snapshot(const VolumeRecord& previous, const VolumeRecord& vo
 
 void Placer::require_reclaimed_space(const VolumeRecord& volume) {
   for (const StripeRecord& stripe : volume.stripes) {
-    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+    for (const std::uint32_t slot : stripe.get_layout().get_members()) {
       const Target& target = get_target(stripe.members[slot].store_id);
       const StoreEntry& store = *target.store;
       // The witnesses of a silent store need their failover space only after a second failure.
       const bool counts_witnesses = context_.is_up(store);
-      if (slot == wire::kWitnessSlot && !counts_witnesses) continue;
+      if (stripe.get_layout().is_witness(slot) && !counts_witnesses) continue;
       const auto get_bytes = [&](const Booking& booking) {
         return counts_witnesses ? booking.get_bytes() : booking.get_base_bytes();
       };
@@ -243,7 +267,7 @@ void Placer::move_excess_members(VolumeRecord& volume) {
     return has_known_capacity(*target.store) && (exceeds_iops(target) || exceeds_bytes(target));
   };
   // Replicas go first, because a witness adds to a booking only if it is in the worst domain.
-  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+  for (const std::uint32_t slot : volume.get_layout().get_members()) {
     for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
       const StripeRecord& stripe = volume.stripes[index];
       if (!stripe.candidate && is_exceeded(get_target(stripe.members[slot].store_id)))
@@ -285,7 +309,7 @@ const StoreEntry* Placer::plan_move(VolumeRecord& volume, std::size_t stripe_ind
 
   // The other members' demands name this member's domain.
   const auto book_final_members = [&](void (Booking::*change)(const Demand&)) {
-    for (std::uint32_t index = 0; index < wire::kMemberCount; ++index) {
+    for (const std::uint32_t index : stripe.get_layout().get_members()) {
       Booking& booking = get_target(stripe.members[index].get_final_store_id()).change_booking();
       (booking.*change)(context_.state.get_member_demand(volume, stripe, index));
     }
@@ -299,7 +323,7 @@ const StoreEntry* Placer::plan_move(VolumeRecord& volume, std::size_t stripe_ind
 std::optional<StoreId> Placer::start_move(const StripeRecord& stripe, std::uint32_t slot) {
   Target& target = get_target(stripe.members[slot].get_final_store_id());
   if (!context_.is_up(*target.store) || !can_send_copy(stripe, slot) ||
-      !can_receive_copy(target, slot))
+      !can_receive_copy(stripe, slot, target))
     return std::nullopt;
   return count_copy(stripe, slot, target);
 }
@@ -352,17 +376,17 @@ std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
     // A store with a running copy is not ready for this one unless it spares its witnesses, so the
     // search of its members can wait.
     return has_space(option) && fits_copy(option) &&
-           (slot == wire::kWitnessSlot || option.incoming_rebuild_count > 0 ||
+           (stripe.get_layout().is_witness(slot) || option.incoming_rebuild_count > 0 ||
             spares_witnesses(option) ||
             get_needed_bytes(option) + sum_retained_witness_bytes(*option.store) <=
                 get_rebuildable_bytes(context_.policy, *option.store));
   };
   const auto is_ready = [&](const Target& option) {
-    return can_receive_copy(option, slot) && has_capacity(option) &&
+    return can_receive_copy(stripe, slot, option) && has_capacity(option) &&
            has_space_for_copy(context_.state, *option.store, volume, stripe, slot,
                               option.incoming_rebuild_count) &&
-           (!may_overbook || slot == wire::kWitnessSlot || option.incoming_rebuild_count == 0 ||
-            spares_witnesses(option));
+           (!may_overbook || stripe.get_layout().is_witness(slot) ||
+            option.incoming_rebuild_count == 0 || spares_witnesses(option));
   };
   // The member waits for a store of its family or its host that is only busy with other copies.
   const FamilyKey family_key = make_family_key(volume, stripe_index, slot);
@@ -378,7 +402,9 @@ std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
     };
     if (find_target(search, has_capacity) != nullptr) return std::nullopt;
     if (find_target(search, [](const Target&) { return true; }) == nullptr) {
-      missing_capacity_ = "an active shard in a third failure domain";
+      missing_capacity_ = stripe.get_layout() == kTwoCopies
+                              ? "an active shard in a third failure domain"
+                              : "an active shard in a fifth failure domain";
     } else {
       missing_capacity_ = find_target(search, lacks_only_iops) != nullptr
                               ? "a shard with unbooked IOPS"
@@ -401,13 +427,14 @@ std::uint64_t Placer::sum_retained_witness_bytes(const StoreEntry& store) {
   std::map<StoreId, std::uint64_t> planned_bytes;
   const auto plan_rebuild = [&](const VolumeRecord& volume, const StripeRecord& stripe,
                                 std::uint32_t slot) {
-    const DomainId source_domain = state.get_store(stripe.members[1 - slot].store_id).domain_id;
+    const SlotSet other_slots = stripe.get_layout().get_members().without(slot);
     const std::uint64_t replica_bytes = get_demand(volume, stripe, slot).bytes;
     for (const StoreId store_id : state.get_store_ids()) {
       const StoreEntry& option = state.get_store(store_id);
-      if (!is_active(option) || option.domain_id == source_domain ||
-          option.domain_id == store.domain_id)
-        continue;
+      const auto is_in_domain = [&](std::uint32_t other_slot) {
+        return state.get_store(stripe.members[other_slot].store_id).domain_id == option.domain_id;
+      };
+      if (!is_active(option) || std::ranges::any_of(other_slots, is_in_domain)) continue;
       // A lost member's own store has booked it already.
       if (store_id == stripe.members[slot].store_id) return true;
       if (get_booking(option).get_base_bytes() + planned_bytes[store_id] + replica_bytes <=
@@ -423,14 +450,18 @@ std::uint64_t Placer::sum_retained_witness_bytes(const StoreEntry& store) {
   for (const auto& [member_id, record] : store.members) {
     const VolumeRecord& volume = *state.find_volume(record.volume_id);
     const StripeRecord& stripe = volume.stripes[record.stripe_index];
-    if (stripe.members[wire::kWitnessSlot].member_id != member_id) continue;
-    const auto is_lost = [&](std::uint32_t slot) {
+    const QuorumLayout layout = stripe.get_layout();
+    const std::optional<std::uint32_t> witness_slot = stripe.find_slot(member_id);
+    if (!witness_slot || !layout.is_witness(*witness_slot)) continue;
+    const SlotSet lost_slots = layout.get_replicas().filter([&](std::uint32_t slot) {
       return get_member_urgency(context_, stripe.members[slot]) == Urgency::kLoss;
+    });
+    if (lost_slots == layout.get_replicas()) continue;  // The witness takes no writes.
+    const auto is_rebuildable = [&](std::uint32_t slot) {
+      return stripe.is_replacing(slot) || plan_rebuild(volume, stripe, slot);
     };
-    if (is_lost(0) == is_lost(1)) continue;  // The witness takes no writes.
-    const std::uint32_t slot = is_lost(0) ? 0 : 1;
-    if (!stripe.is_replacing(slot) && !plan_rebuild(volume, stripe, slot))
-      retained_bytes += get_demand(volume, stripe, wire::kWitnessSlot).failover_bytes;
+    if (!std::ranges::all_of(lost_slots, is_rebuildable))
+      retained_bytes += get_demand(volume, stripe, *witness_slot).failover_bytes;
   }
   return retained_bytes;
 }
@@ -438,8 +469,8 @@ std::uint64_t Placer::sum_retained_witness_bytes(const StoreEntry& store) {
 void Placer::visit_added_failovers(const VolumeRecord& volume, const StripeRecord& stripe,
                                    std::uint32_t slot, const StoreEntry& store,
                                    absl::FunctionRef<void(Target&, const Demand&)> visitor) {
-  if (slot == wire::kWitnessSlot) return;
-  for (const std::uint32_t other_slot : {1 - slot, wire::kWitnessSlot}) {
+  if (stripe.get_layout().is_witness(slot)) return;
+  for (const std::uint32_t other_slot : stripe.get_layout().get_members().without(slot)) {
     Demand demand = context_.state.get_member_demand(volume, stripe, other_slot);
     if (std::ranges::count(demand.replica_domains, store.domain_id) > 0) continue;
     demand.replica_domains = {store.domain_id};
@@ -468,14 +499,15 @@ Placer::Search Placer::start_search(const VolumeRecord& volume, const StripeReco
                                     std::uint32_t slot) {
   const ClusterState& state = context_.state;
   Search search{.demand = state.get_member_demand(volume, stripe, slot), .host = load_host(volume)};
-  for (std::uint32_t other_slot = 0; other_slot < wire::kMemberCount; ++other_slot) {
+  for (const std::uint32_t other_slot : stripe.get_layout().get_members()) {
     const Member& other = stripe.members[other_slot];
     if (other_slot == slot || other.store_id == StoreId{}) continue;
     search.excluded_domains.emplace_back(state.get_store(other.store_id).domain_id);
   }
   for (const StripeRecord& other_stripe : volume.stripes) {
     visit_members(other_stripe, [&](const Member& member, std::uint32_t other_slot) {
-      const bool has_same_role = (other_slot == wire::kWitnessSlot) == search.demand.is_witness;
+      const bool has_same_role =
+          stripe.get_layout().is_witness(other_slot) == search.demand.is_witness;
       if (!has_same_role || member.store_id == StoreId{}) return;
       const StoreEntry* store = state.find_store(member.get_final_store_id());
       if (store == nullptr || !store->is_current) return;
@@ -631,20 +663,21 @@ bool Placer::exceeds_bytes(const Target& target) const {
 }
 
 bool Placer::can_send_copy(const StripeRecord& stripe, std::uint32_t slot) {
-  return slot == wire::kWitnessSlot ||
-         get_target(stripe.members[1 - slot].store_id).outgoing_rebuild_count <
+  return stripe.get_layout().is_witness(slot) ||
+         get_target(stripe.members[stripe.get_source_slot(slot)].store_id).outgoing_rebuild_count <
              context_.policy.rebuilds_per_store;
 }
 
-bool Placer::can_receive_copy(const Target& target, std::uint32_t slot) const {
-  return slot == wire::kWitnessSlot ||
+bool Placer::can_receive_copy(const StripeRecord& stripe, std::uint32_t slot,
+                              const Target& target) const {
+  return stripe.get_layout().is_witness(slot) ||
          target.incoming_rebuild_count < context_.policy.rebuilds_per_store;
 }
 
 StoreId Placer::count_copy(const StripeRecord& stripe, std::uint32_t slot, Target& target) {
-  if (slot != wire::kWitnessSlot) {
+  if (stripe.get_layout().is_replica(slot)) {
     ++target.incoming_rebuild_count;
-    ++get_target(stripe.members[1 - slot].store_id).outgoing_rebuild_count;
+    ++get_target(stripe.members[stripe.get_source_slot(slot)].store_id).outgoing_rebuild_count;
   }
   return target.store->get_id();
 }
@@ -659,21 +692,23 @@ void Placer::book_stripes(const VolumeRecord& volume, std::span<const StripeReco
 }
 
 void Placer::refuse_member(const VolumeRecord& volume, const StripeRecord& stripe,
-                           const Search& search) {
+                           std::uint32_t slot, const Search& search) {
   const Target* target = find_target(
       search, [&](const Target& option) { return has_free_bytes(option, search.demand, 0); });
   if (target == nullptr) target = find_target(search, [](const Target&) { return true; });
   if (target == nullptr) {
     refuse_volume(
         context_, volume,
-        fmt::format("a stripe needs 3 failure domains with an active node that is up, and "
+        fmt::format("a stripe needs {} failure domains with an active node that is up, and "
                     "the cluster has {}; start or add nodes",
-                    search.excluded_domains.size()));
+                    stripe.members.size(), search.excluded_domains.size()));
   }
   Demand demand = search.demand;
-  if (has_free_iops(*target, demand) && has_free_bytes(*target, demand, 0)) {
-    demand = get_first_replica_demand(volume, *target->store);
-    target = &get_target(stripe.members[0].store_id);
+  if (const auto exceeded_slot = find_exceeded_replica(volume, stripe, slot, *target->store);
+      exceeded_slot && has_free_iops(*target, demand) && has_free_bytes(*target, demand, 0)) {
+    demand =
+        get_earlier_replica_demand(context_.state, volume, stripe, *exceeded_slot, *target->store);
+    target = &get_target(stripe.members[*exceeded_slot].store_id);
   }
   Booking needed = target->get_booking();
   needed.add_demand(demand);

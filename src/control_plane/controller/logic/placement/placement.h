@@ -29,7 +29,7 @@ class Placer {
  public:
   explicit Placer(const Context& context);
 
-  // Fills in the members of all stripes, in three failure domains each. Throws Error with
+  // Fills in the members of all stripes, each in its own failure domain. Throws Error with
   // kInsufficientCapacity and the numbers of the closest store if admission refuses, and with kBusy
   // if it must wait for a deletion.
   void place_volume(VolumeRecord& volume);
@@ -111,6 +111,12 @@ class Placer {
   struct Search;
 
   void place_member(VolumeRecord& volume, StripeRecord& stripe, std::uint32_t slot);
+  // Returns an earlier replica of a new stripe whose store lacks the IOPS for a failover if the
+  // member in `slot` goes to `store`.
+  std::optional<std::uint32_t> find_exceeded_replica(const VolumeRecord& volume,
+                                                     const StripeRecord& stripe, std::uint32_t slot,
+                                                     const StoreEntry& store);
+  void place_clone_witness(VolumeRecord& clone, std::size_t stripe_index, std::uint32_t slot);
   void move_excess_members(VolumeRecord& volume);
   Search start_search(const VolumeRecord& volume, const StripeRecord& stripe, std::uint32_t slot);
   // Returns the best target that `is_eligible` accepts, outside the excluded failure domains.
@@ -150,7 +156,7 @@ class Placer {
   // Returns whether the limits on concurrent rebuilds allow the member in `slot` to be copied to
   // `target`.
   bool can_send_copy(const StripeRecord& stripe, std::uint32_t slot);
-  bool can_receive_copy(const Target& target, std::uint32_t slot) const;
+  bool can_receive_copy(const StripeRecord& stripe, std::uint32_t slot, const Target& target) const;
   StoreId count_copy(const StripeRecord& stripe, std::uint32_t slot, Target& target);
   void book_stripes(const VolumeRecord& volume, std::span<const StripeRecord> stripes,
                     void (Booking::*change)(const Demand&));
@@ -161,7 +167,7 @@ class Placer {
   void require_space(const VolumeRecord& volume, std::string_view purpose);
 
   [[noreturn]] void refuse_member(const VolumeRecord& volume, const StripeRecord& stripe,
-                                  const Search& search);
+                                  std::uint32_t slot, const Search& search);
   // Names the resource that `needed`, the booking that the store would have, exceeds.
   [[noreturn]] void refuse_booking(const VolumeRecord& volume, const StoreEntry& store,
                                    const Booking& current, const Booking& needed,

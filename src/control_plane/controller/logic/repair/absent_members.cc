@@ -9,20 +9,19 @@ constexpr std::size_t kAbandonedMemberCountMax = 8;
 
 const Member* find_awaited_member(const StripeRecord& stripe) {
   if (!stripe.awaited_member) return nullptr;
-  const auto member =
-      std::ranges::find(stripe.members, stripe.awaited_member->member_id, &Member::member_id);
-  return member == stripe.members.end() ? nullptr : &*member;
+  const std::optional<std::uint32_t> slot = stripe.find_slot(stripe.awaited_member->member_id);
+  return slot ? &stripe.members[*slot] : nullptr;
 }
 
 // A store serves only with its recorded first_generation, and the takeover's report followed its
 // promises. So those are from stores that have been open since before the volume's first lease. If
-// neither has a write, none was acknowledged, whatever happens to the stores afterwards.
+// none has a write, none was acknowledged, whatever happens to the stores afterwards.
 bool is_provably_unwritten(const ClusterState& state, const StripeRecord& stripe,
                            const Member& awaited) {
   if (!stripe.initial_generations ||
       stripe.awaited_member.value().last_sequence != stripe.origin_sequence)
     return false;
-  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+  for (const std::uint32_t slot : stripe.get_layout().get_members()) {
     const Member& member = stripe.members[slot];
     const StoreEntry& store = state.get_store(member.store_id);
     const bool has_stayed_open =
@@ -38,7 +37,7 @@ bool is_provably_unwritten(const ClusterState& state, const StripeRecord& stripe
 void record_initial_generations(const ClusterState& state, VolumeRecord& volume) {
   if (volume.lease.get_last_epoch() != LeaseEpoch{} || volume.is_reader) return;
   for (StripeRecord& stripe : volume.stripes) {
-    std::ranges::transform(stripe.members, stripe.initial_generations.emplace().begin(),
+    std::ranges::transform(stripe.members, std::back_inserter(stripe.initial_generations.emplace()),
                            [&](const Member& member) {
                              return state.get_store(member.store_id).record.first_generation;
                            });
@@ -48,10 +47,9 @@ void record_initial_generations(const ClusterState& state, VolumeRecord& volume)
 void apply_absences(const wire::StripeReport& report, StripeRecord& stripe) {
   stripe.awaited_member = report.awaited_member;
   std::erase_if(stripe.abandoned_members, [&](const wire::AbsentMember& absence) {
-    const auto member = std::ranges::find(stripe.members, absence.member_id, &Member::member_id);
-    const bool is_in_pair = report.is_available && !report.swap_membership_version &&
-                            member - stripe.members.begin() != report.excluded_slot;
-    return member == stripe.members.end() || is_in_pair;
+    const std::optional<std::uint32_t> slot = stripe.find_slot(absence.member_id);
+    return !slot || (report.is_available && !report.swap_membership_version &&
+                     !report.excluded_slots.contains(*slot));
   });
 }
 

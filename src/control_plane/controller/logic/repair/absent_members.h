@@ -5,8 +5,8 @@
 #include "control_plane/controller/logic/state/context.h"
 
 // A member that has restarted since a holder last confirmed it may have lost its last writes. A
-// takeover that has its promise therefore waits for the third member, and reports that. The leader
-// abandons the third once it counts as lost. See docs/design/replication.md.
+// takeover that has its promise in a bare majority therefore waits for another member, and reports
+// that. The leader abandons that member once it counts as lost. See docs/design/replication.md.
 
 namespace keel::controller {
 

@@ -45,7 +45,8 @@ bool has_space_for_copy(const ClusterState& state, const StoreEntry& store,
                         const VolumeRecord& volume, const StripeRecord& stripe, std::uint32_t slot,
                         std::uint32_t running_copy_count) {
   // A lost member's own store frees its space, and any store may have the blocks that it shares.
-  if (slot == wire::kWitnessSlot || store.get_id() == stripe.members[slot].store_id) return true;
+  if (stripe.get_layout().is_witness(slot) || store.get_id() == stripe.members[slot].store_id)
+    return true;
   const std::uint64_t copy_bytes =
       shares_blocks(state, volume) ? 0 : get_replica_bytes(volume, stripe);
   return get_syncable_bytes(store) > (running_copy_count + 1) * copy_bytes;
@@ -56,7 +57,8 @@ std::optional<StripeRecord> move_unsyncable_replica(const Context& context,
                                                     std::size_t stripe_index, Placer& placer,
                                                     const std::set<StoreId>& avoided_store_ids) {
   const StripeRecord& stripe = volume.stripes[stripe_index];
-  const std::uint32_t slot = stripe.excluded_slot;
+  // With several excluded replicas, the next one's turn comes when the first has rejoined.
+  const std::uint32_t slot = stripe.get_quorum().get_excluded_replicas().find_first().value_or(0);
   if (!stripe.is_excluding(slot) || stripe.is_replacing(slot) || stripe.members[slot].destination ||
       find_avoided_slot(context.state, stripe) ||
       !std::ranges::all_of(stripe.members,

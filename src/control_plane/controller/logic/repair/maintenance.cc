@@ -14,8 +14,7 @@ void visit_node_members(const ClusterState& state, const NodeEntry& node, auto&&
     for (const auto& [member_id, record] : state.get_store(store.heartbeat.store_id).members) {
       const VolumeRecord& volume = *state.find_volume(record.volume_id);
       const StripeRecord& stripe = volume.stripes[record.stripe_index];
-      for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
-        if (stripe.members[slot].member_id == member_id) visitor(volume, stripe, slot);
+      if (const auto slot = stripe.find_slot(member_id)) visitor(volume, stripe, *slot);
     }
   }
 }
@@ -36,7 +35,8 @@ std::optional<std::string> find_dependency(const Context& context, const VolumeR
     if (context.awaits_confirmation(volume, store)) return describe_member("has just restarted");
   }
   if (needs_inspection(context.state, stripe)) return "it has corrupt blocks to repair";
-  if (stripe.is_clean || (stripe.is_available && stripe.excluded_slot == slot)) return std::nullopt;
+  if (stripe.is_clean || (stripe.is_available && stripe.excluded_slots == SlotSet{slot}))
+    return std::nullopt;
   return "another of its members is not yet current";
 }
 
@@ -44,7 +44,7 @@ std::optional<std::string> find_dependency(const Context& context, const VolumeR
 
 std::optional<std::uint32_t> find_avoided_slot(const ClusterState& state,
                                                const StripeRecord& stripe) {
-  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+  for (const std::uint32_t slot : stripe.get_layout().get_members())
     if (is_in_maintenance(state.get_store(stripe.members[slot].store_id))) return slot;
   return std::nullopt;
 }
@@ -64,7 +64,7 @@ void check_maintenance(const Context& context, const NodeEntry& node) {
 }
 
 std::uint64_t count_dependent_stripes(const Context& context, const NodeEntry& node) {
-  // A holder that has not changed a clean pair by then has failed, or fails over when the node
+  // A holder that has not changed a clean quorum by then has failed, or fails over when the node
   // stops.
   const bool awaits_holders =
       context.get_observed_time(node.state_time) < context.policy.holder_timeout;
@@ -72,10 +72,10 @@ std::uint64_t count_dependent_stripes(const Context& context, const NodeEntry& n
   visit_node_members(
       context.state, node,
       [&](const VolumeRecord& volume, const StripeRecord& stripe, std::uint32_t slot) {
-        const bool is_in_pair =
-            volume.lease.holder_kind != HolderKind::kNone && stripe.excluded_slot != slot;
+        const bool is_in_quorum =
+            volume.lease.holder_kind != HolderKind::kNone && !stripe.excluded_slots.contains(slot);
         stripe_count +=
-            (is_in_pair && awaits_holders) || find_dependency(context, volume, stripe, slot);
+            (is_in_quorum && awaits_holders) || find_dependency(context, volume, stripe, slot);
       });
   return stripe_count;
 }

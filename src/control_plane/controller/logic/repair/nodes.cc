@@ -403,7 +403,7 @@ bool may_have_corrupt_blocks(const StoreEntry& store, MemberId member_id) {
          absl::c_linear_search(corrupt_ids, member_id);
 }
 
-// Any two members of a stripe have all its acknowledged writes. Their heartbeats must be newer than
+// Any majority of a stripe has all its acknowledged writes. Their heartbeats must be newer than
 // the loss of `former`, because what damaged it, such as a power loss, may have damaged them too.
 bool is_redundant(const Context& context, const StoreEntry& former) {
   const ClusterState& state = context.state;
@@ -418,7 +418,7 @@ bool is_redundant(const Context& context, const StoreEntry& former) {
   return absl::c_all_of(former.members, [&](const auto& entry) {
     const MemberRecord& member = entry.second;
     const StripeRecord& stripe = state.find_volume(member.volume_id)->stripes[member.stripe_index];
-    return absl::c_count_if(stripe.members, is_intact) >= 2;
+    return stripe.get_layout().is_majority(stripe.filter_slots(is_intact));
   });
 }
 
@@ -446,7 +446,7 @@ void check_drain(const ClusterState& state, const NodeRecord& node) {
         !other.stores.empty() && std::ranges::all_of(other.stores, &StoreRecord::is_draining);
     if (other.state == NodeState::kActive && !is_drained) domains.insert(other.failure_domain);
   }
-  if (domains.size() < wire::kMemberCount && state.count_members(node) > 0) {
+  if (domains.size() < kTwoCopies.get_member_count() && state.count_members(node) > 0) {
     refuse_node(node.name,
                 fmt::format("cannot be drained: its members need 3 failure domains with an active "
                             "shard, and {} would remain; add a node first",

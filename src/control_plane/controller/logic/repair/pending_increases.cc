@@ -30,7 +30,7 @@ std::optional<VolumeRecord> readmit_increase(const Context& context, const Volum
     return std::nullopt;
   }
   for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
-    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+    for (const std::uint32_t slot : volume.get_layout().get_members()) {
       const Member& member = volume.stripes[index].members[slot];
       // A member's own store is booked with the increase too, until the member has left it.
       const StoreEntry& store = context.state.get_store(member.store_id);

@@ -13,13 +13,15 @@ const MemberSizes& get_member_sizes(const StoreEntry& store) {
 
 std::uint64_t estimate_replica_bytes(const Context& context, const VolumeRecord& volume,
                                      const StripeRecord& stripe, std::uint32_t slot) {
+  const std::uint32_t source_slot = stripe.get_source_slot(slot);
   // Empty replicas finish at once, so those in progress are fuller than the average.
   const MemberSizes& source =
-      get_member_sizes(context.state.get_store(stripe.members[1 - slot].store_id));
+      get_member_sizes(context.state.get_store(stripe.members[source_slot].store_id));
   if (stripe.is_replacing(slot) && source.source_count > 0)
     return source.source_bytes / source.source_count;
   // The sums of a store that is down still include the members that have been replaced since.
-  const Member& replica = stripe.members[context.is_live(stripe.members[slot]) ? slot : 1 - slot];
+  const Member& replica =
+      stripe.members[context.is_live(stripe.members[slot]) ? slot : source_slot];
   const StoreEntry& store = context.state.get_store(replica.store_id);
   return static_cast<double>(get_member_sizes(store).replica_bytes) *
          get_demand(volume, stripe, slot).bytes /
@@ -37,11 +39,12 @@ std::uint64_t estimate_copy_bytes(const Context& context) {
   for (const VolumeId volume_id : find_affected_volumes(state, is_replaced)) {
     const VolumeRecord& volume = *state.find_volume(volume_id);
     for (const StripeRecord& stripe : volume.stripes) {
-      for (const std::uint32_t slot : {0, 1}) {
+      for (const std::uint32_t slot : stripe.get_layout().get_replicas()) {
         if (get_member_urgency(context, stripe.members[slot]) != Urgency::kNone) {
           copy_bytes += estimate_replica_bytes(context, volume, stripe, slot);
-        } else if (stripe.excluded_slot == slot) {
-          witness_store_ids.insert(stripe.members[wire::kWitnessSlot].store_id);
+        } else if (stripe.excluded_slots.contains(slot)) {
+          const std::uint32_t witness_slot = stripe.get_layout().get_witnesses().front();
+          witness_store_ids.insert(stripe.members[witness_slot].store_id);
         }
       }
     }

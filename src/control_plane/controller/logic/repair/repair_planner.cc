@@ -46,7 +46,7 @@ bool is_holder_active(const Context& context, const VolumeRecord& volume, Durati
 }
 
 // Returns whether the holder reports a stripe as unavailable although all its members are up, or
-// reaches none of them although two are up.
+// reaches none of them although a majority is up.
 bool is_holder_partitioned(const Context& context, const VolumeRecord& volume) {
   const auto is_up = [&](const Member& member) {
     const StoreEntry& store = context.state.get_store(member.store_id);
@@ -54,8 +54,10 @@ bool is_holder_partitioned(const Context& context, const VolumeRecord& volume) {
   };
   return volume.lease.holder_kind == HolderKind::kClient &&
          std::ranges::any_of(volume.stripes, [&](const StripeRecord& stripe) {
+           const QuorumLayout layout = stripe.get_layout();
            return !stripe.is_available && !stripe.full_member_id &&
-                  std::ranges::count_if(stripe.members, is_up) >= (stripe.is_isolated ? 2 : 3);
+                  stripe.filter_slots(is_up).size() >=
+                      (stripe.is_isolated ? layout.get_copy_count() : layout.get_member_count());
          });
 }
 

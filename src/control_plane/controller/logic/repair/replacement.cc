@@ -32,7 +32,7 @@ const Member* find_conflicting_member(const ClusterState& state, const StripeRec
 bool is_unsuitable(const Context& context, StoreId store_id, const StripeRecord& stripe,
                    std::uint32_t slot) {
   const StoreEntry& store = context.state.get_store(store_id);
-  if (slot != wire::kWitnessSlot && store_id != stripe.members[slot].store_id &&
+  if (stripe.get_layout().is_replica(slot) && store_id != stripe.members[slot].store_id &&
       is_refusing_syncs(store))
     return true;
   return get_urgency(context, store) != Urgency::kNone || is_in_maintenance(store) ||
@@ -45,7 +45,7 @@ bool is_destination_obsolete(const Context& context, const StripeRecord& stripe,
   if (!destination) return false;
   if (is_unsuitable(context, *destination, stripe, slot)) return true;
   // The moves that this one waits for must lead to a free failure domain, and not form a cycle.
-  for (std::uint32_t count = 0; count < wire::kMemberCount; ++count) {
+  for (std::uint32_t count = 0; count < stripe.members.size(); ++count) {
     const Member* conflicting = find_conflicting_member(context.state, stripe, slot);
     if (conflicting == nullptr) return false;
     if (!conflicting->destination) break;
@@ -63,7 +63,7 @@ Priority get_priority(const Context& context, const StripeRecord& stripe, std::u
                       Urgency urgency) {
   return {urgency == Urgency::kLoss || (urgency != Urgency::kNone && stripe.is_excluding(slot)),
           urgency,
-          urgency == Urgency::kDrain && slot != wire::kWitnessSlot &&
+          urgency == Urgency::kDrain && stripe.get_layout().is_replica(slot) &&
               context.state.get_store(stripe.members[slot].store_id).has_failing_device()};
 }
 
@@ -72,7 +72,7 @@ std::optional<std::uint32_t> choose_slot(const Context& context, const StripeRec
                                          Urgency urgency_max = Urgency::kLoss) {
   std::optional<std::uint32_t> best_slot;
   Priority best_priority{};
-  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+  for (const std::uint32_t slot : stripe.get_layout().get_members()) {
     const Urgency urgency = get_member_urgency(context, stripe.members[slot]);
     // A move waits for the member that is about to leave its destination's failure domain.
     if (urgency == Urgency::kMove && !is_destination_obsolete(context, stripe, slot) &&
@@ -93,7 +93,7 @@ std::optional<std::uint32_t> choose_slot(const Context& context, const StripeRec
 std::optional<std::uint32_t> find_next_drain_slot(const Context& context,
                                                   const StripeRecord& stripe, std::uint32_t slot) {
   const Priority priority = get_priority(context, stripe, slot, Urgency::kDrain);
-  while (++slot < wire::kMemberCount) {
+  while (++slot < stripe.members.size()) {
     const Urgency urgency = get_member_urgency(context, stripe.members[slot]);
     if (get_priority(context, stripe, slot, urgency) == priority &&
         can_replace(context, stripe, slot))
@@ -206,7 +206,7 @@ std::optional<StripeRecord> follow_parent(const Context& context, const VolumeRe
   const auto& parent_members =
       context.state.find_volume(reader.origin->volume_id)->stripes[stripe_index].members;
   StripeRecord stripe = reader.stripes[stripe_index];
-  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+  for (const std::uint32_t slot : stripe.get_layout().get_members()) {
     Member& member = stripe.members[slot];
     if ((member.is_lost || member.store_id != parent_members[slot].store_id) &&
         context.is_reachable(parent_members[slot])) {
@@ -224,16 +224,16 @@ std::optional<StripeRecord> follow_parent(const Context& context, const VolumeRe
 // or a partition.
 bool has_reader_of_restarted_replica(const Context& context, const VolumeRecord& volume,
                                      const StripeRecord& stripe) {
-  if (stripe.is_clean || stripe.excluded_slot == wire::kWitnessSlot ||
-      volume.lease.holder_kind == HolderKind::kClient) {
-    return false;
-  }
-  const StoreEntry& store = context.state.get_store(stripe.members[stripe.excluded_slot].store_id);
+  if (stripe.is_clean || volume.lease.holder_kind == HolderKind::kClient) return false;
+  const auto needs_renewal = [&](std::uint32_t slot) {
+    const StoreEntry& store = context.state.get_store(stripe.members[slot].store_id);
+    return stripe.needs_replica_renewal || store.start_revision > volume.lease.confirmed_revision;
+  };
   const auto lacks_snapshot = [&](VolumeId clone_id) {
     const VolumeRecord& clone = *context.state.find_volume(clone_id);
     return clone.is_reader && stripe.replicated_snapshot_id < clone.origin->snapshot_id;
   };
-  return (stripe.needs_replica_renewal || store.start_revision > volume.lease.confirmed_revision) &&
+  return std::ranges::any_of(stripe.get_quorum().get_excluded_replicas(), needs_renewal) &&
          absl::c_all_of(stripe.members,
                         [&](const Member& member) { return context.is_live(member); }) &&
          absl::c_any_of(context.state.get_clone_ids(volume.volume_id), lacks_snapshot);
@@ -255,14 +255,17 @@ Urgency get_member_urgency(const Context& context, const Member& member) {
                   member.destination ? Urgency::kMove : Urgency::kNone);
 }
 
-// A holder replaces only the member outside its acknowledgement pair, so it needs the other two.
-// Only a loss justifies the use of one that is in maintenance.
+// A holder replaces only a member outside its quorum, so it needs a majority of the others. Only a
+// loss justifies the use of one that is in maintenance, or a copy while another member is down.
 bool can_replace(const Context& context, const StripeRecord& stripe, std::uint32_t slot) {
-  if (find_avoided_slot(context.state, stripe) &&
-      get_member_urgency(context, stripe.members[slot]) != Urgency::kLoss)
-    return false;
-  return context.is_reachable(stripe.members[(slot + 1) % wire::kMemberCount]) &&
-         context.is_reachable(stripe.members[(slot + 2) % wire::kMemberCount]);
+  const QuorumLayout layout = stripe.get_layout();
+  const SlotSet other_slots =
+      stripe.filter_slots([&](const Member& member) { return context.is_reachable(member); })
+          .without(slot);
+  if (get_member_urgency(context, stripe.members[slot]) == Urgency::kLoss)
+    return layout.is_majority(other_slots);
+  return other_slots == layout.get_members().without(slot) &&
+         !find_avoided_slot(context.state, stripe);
 }
 
 bool has_lost_member(const Context& context, const VolumeRecord& volume) {
@@ -318,7 +321,7 @@ bool can_fill_candidate(const Context& context, const StripeRecord& stripe) {
 
 void cancel_moves(const Context& context, VolumeRecord& volume) {
   for (StripeRecord& stripe : volume.stripes) {
-    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+    for (const std::uint32_t slot : stripe.get_layout().get_members()) {
       Member& member = stripe.members[slot];
       if (stripe.is_replacing(slot) && get_member_urgency(context, member) == Urgency::kMove)
         cancel_candidate(stripe);
@@ -330,8 +333,7 @@ void cancel_moves(const Context& context, VolumeRecord& volume) {
 bool has_repair_work(const Context& context, const VolumeRecord& volume) {
   if (has_waiting_reader(context, volume)) return true;
   const auto has_quorum = [&](const StripeRecord& stripe) {
-    return absl::c_count_if(stripe.members,
-                            [&](const Member& member) { return context.is_live(member); }) >= 2;
+    return context.has_live_majority(stripe);
   };
   if (volume.lease.needs_fencing() && absl::c_all_of(volume.stripes, has_quorum)) return true;
   return absl::c_any_of(volume.stripes, [&](const StripeRecord& stripe) {

@@ -16,32 +16,38 @@ bool is_lost(const Context& context, const Member& member) {
 
 std::optional<std::uint32_t> find_surviving_slot(const Context& context,
                                                  const StripeRecord& stripe) {
-  for (const std::uint32_t slot : {0, 1}) {
-    const Member& replica = stripe.members[slot];
-    if (context.is_reachable(replica) && !is_lost(context, replica)) return slot;
-  }
-  return std::nullopt;
+  const SlotSet slots =
+      stripe.get_layout().get_replicas() & stripe.filter_slots([&](const Member& replica) {
+        return context.is_reachable(replica) && !is_lost(context, replica);
+      });
+  const SlotSet current_slots = slots - stripe.excluded_slots;
+  return (current_slots.empty() ? slots : current_slots).find_first();
 }
 
-// Only the witness is replaced at once. Two empty members would be a majority without the survivor.
+// Only the witnesses are replaced at once. With empty replicas too, the new members would be a
+// majority without the survivor.
 void replace_lost_members(const Context& context, Placer& placer, VolumeRecord& volume,
                           std::uint32_t stripe_index) {
   StripeRecord& stripe = volume.stripes[stripe_index];
-  const std::uint32_t lost_slot = 1 - find_surviving_slot(context, stripe).value();
+  const QuorumLayout layout = stripe.get_layout();
+  const std::uint32_t surviving_slot = find_surviving_slot(context, stripe).value();
   stripe.candidate.reset();
-  // The witness must avoid only the survivor's failure domain.
-  stripe.members[lost_slot] = stripe.members[1 - lost_slot];
-  const std::optional<StoreId> store_id =
-      placer.place_replacement(volume, stripe_index, wire::kWitnessSlot, /*is_urgent=*/true);
-  if (!store_id) {
-    throw Error(StatusCode::kInsufficientCapacity,
-                fmt::format("stripe {} of volume \"{}\" needs a witness, but no store in another "
-                            "failure domain has room; add a node",
-                            stripe_index, volume.name));
+  // A witness must avoid only the failure domains of the survivor and of the other witnesses.
+  std::ranges::fill(stripe.members, Member{stripe.members[surviving_slot]});
+  for (const std::uint32_t slot : layout.get_witnesses()) {
+    const std::optional<StoreId> store_id =
+        placer.place_replacement(volume, stripe_index, slot, /*is_urgent=*/true);
+    if (!store_id) {
+      throw Error(StatusCode::kInsufficientCapacity,
+                  fmt::format("stripe {} of volume \"{}\" needs a witness, but no store in another "
+                              "failure domain has room; add a node",
+                              stripe_index, volume.name));
+    }
+    stripe.members[slot] = {context.generate_id<MemberId>(), *store_id};
   }
-  stripe.members[wire::kWitnessSlot] = {context.generate_id<MemberId>(), *store_id};
-  stripe.members[lost_slot] = {context.generate_id<MemberId>(), kMissingStoreId, /*is_lost=*/true};
-  stripe.excluded_slot = lost_slot;
+  stripe.excluded_slots = layout.get_replicas().without(surviving_slot);
+  for (const std::uint32_t slot : stripe.excluded_slots)
+    stripe.members[slot] = {context.generate_id<MemberId>(), kMissingStoreId, /*is_lost=*/true};
   stripe.is_clean = false;
   stripe.member_progress.clear();
   stripe.raise_membership_version();
@@ -52,7 +58,8 @@ std::vector<api::LostStripe> list_record_stripes(const Context& context,
   std::vector<api::LostStripe> lost_stripes;
   for (std::uint32_t index = 0; index < volume.stripes.size(); ++index) {
     const StripeRecord& stripe = volume.stripes[index];
-    if (std::ranges::count_if(stripe.members, std::bind_front(is_lost, std::cref(context))) < 2)
+    if (!stripe.get_layout().is_majority(
+            stripe.filter_slots(std::bind_front(is_lost, std::cref(context)))))
       continue;
     api::LostStripe& lost = lost_stripes.emplace_back();
     lost.stripe_index = index;
@@ -60,7 +67,7 @@ std::vector<api::LostStripe> list_record_stripes(const Context& context,
     const std::optional<std::uint32_t> slot = find_surviving_slot(context, stripe);
     if (!slot) continue;
     lost.node_name = context.state.get_store(stripe.members[*slot].store_id).node_name;
-    lost.is_stale = stripe.excluded_slot == slot;
+    lost.is_stale = stripe.excluded_slots.contains(*slot);
     for (const auto& [snapshot_id, snapshot] : context.state.get_snapshots(volume.volume_id)) {
       if (lost.is_stale && snapshot_id > stripe.replicated_snapshot_id)
         lost.doubtful_snapshots.push_back(snapshot.name);

@@ -19,8 +19,9 @@ bool is_recent(const Context& context, TimePoint time) {
 
 bool has_no_free_slot(const Context& context, const StripeRecord& stripe) {
   const auto& [member, replaced_slot] = *stripe.candidate;
-  if (replaced_slot == wire::kWitnessSlot) return false;
-  const StoreEntry& source = context.state.get_store(stripe.members[1 - replaced_slot].store_id);
+  if (stripe.get_layout().is_witness(replaced_slot)) return false;
+  const StoreEntry& source =
+      context.state.get_store(stripe.members[stripe.get_source_slot(replaced_slot)].store_id);
   const StoreEntry& target = context.state.get_store(member.store_id);
   return std::max(source.outgoing_rebuild_count, target.incoming_rebuild_count) >=
          context.policy.rebuilds_per_store;
@@ -31,11 +32,11 @@ bool has_no_free_slot(const Context& context, const StripeRecord& stripe) {
 TimePoint get_copy_time(const ClusterState& state, const StripeRecord& stripe) {
   TimePoint pull_time = kImmediately;
   TimePoint send_time = kImmediately;
-  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+  for (const std::uint32_t slot : stripe.get_layout().get_members()) {
     const StoreEntry& store = state.get_store(stripe.members[slot].store_id);
     // A candidate waits for the resync of a stale replica that it does not replace.
     const bool precedes_candidate =
-        slot == stripe.excluded_slot && slot != wire::kWitnessSlot && !stripe.is_replacing(slot);
+        stripe.get_quorum().get_excluded_replicas().contains(slot) && !stripe.is_replacing(slot);
     if (!stripe.candidate || precedes_candidate) pull_time = std::max(pull_time, store.pull_time);
     send_time = std::max(send_time, store.send_time);
   }

@@ -104,7 +104,7 @@ Orphans list_possibly_discarded(Orphans found, const StripeRecord& stripe,
   LeaseEpoch newest_epoch{};
   for (const OrphanRecord* member : found) {
     newest_epoch = std::max(newest_epoch, get_epoch(get_accepted_view_id(member)));
-    if (recorded_epoch && get_member_id(member) == stripe.members[wire::kWitnessSlot].member_id)
+    if (recorded_epoch && get_member_id(member) == stripe.members.back().member_id)
       recorded_epoch = std::max(*recorded_epoch, get_epoch(member->entry.state.promised_view_id));
   }
   std::erase_if(found, [&](const OrphanRecord* member) {
@@ -208,9 +208,11 @@ Orphans list_claimed_members(Orphans found, const StripeRecord& stripe) {
 void assign_members(const Context& context, const Orphans& chosen, StripeRecord& stripe) {
   for (Member& member : stripe.members)
     member = make_missing_member(context.generate_id<MemberId>());
-  std::uint32_t replica_count = 0;
+  std::uint32_t next_replica_slot = 0;
+  std::uint32_t next_witness_slot = stripe.get_layout().get_witnesses().front();
   for (const OrphanRecord* member : chosen) {
-    const std::uint32_t slot = member->entry.is_witness() ? wire::kWitnessSlot : replica_count++;
+    const std::uint32_t slot =
+        member->entry.is_witness() ? next_witness_slot++ : next_replica_slot++;
     stripe.members[slot] = {get_member_id(member), member->store_id};
   }
 }
@@ -223,25 +225,32 @@ void drop_missing_members(const Orphans& found, StripeRecord& stripe) {
       member = make_missing_member(member.member_id);
 }
 
-// Returns the slot of the member outside the last pair. `stripe` has its verified `members`. For a
-// single member, only the record from before the restore can tell.
-std::uint32_t find_excluded_slot(const Orphans& members, const StripeRecord& stripe,
-                                 MemberId recorded_excluded_id) {
-  std::uint32_t excluded_slot = wire::kWitnessSlot;
-  for (const std::uint32_t slot : {0, 1}) {
+// Returns the slots of the members outside the last quorum. `stripe` has its verified `members`.
+// For a single member, only the record from before the restore can tell.
+SlotSet find_excluded_slots(const Orphans& members, const StripeRecord& stripe,
+                            const StripeRecord& recorded) {
+  const QuorumLayout layout = stripe.get_layout();
+  SlotSet missing_slots;
+  SlotSet stale_slots;
+  for (const std::uint32_t slot : layout.get_replicas()) {
     const MemberId member_id = stripe.members[slot].member_id;
     const auto member = std::ranges::find(members, member_id, get_member_id);
+    const std::optional<std::uint32_t> recorded_slot = recorded.find_slot(member_id);
     if (member == members.end()) {
-      excluded_slot = slot;
+      missing_slots.insert(slot);
     } else if (members.size() == 1
-                   ? member_id == recorded_excluded_id
+                   ? recorded_slot && recorded.excluded_slots.contains(*recorded_slot)
                    : std::ranges::any_of(members, [&](const OrphanRecord* other) {
                        return get_accepted_view_id(other) > get_accepted_view_id(*member);
                      })) {
-      return slot;
+      stale_slots.insert(slot);
     }
   }
-  return excluded_slot;
+  // A quorum has a replica, even if that is missing now.
+  SlotSet slots = stale_slots | missing_slots;
+  if (slots == layout.get_replicas())
+    slots.erase(missing_slots.find_first().value_or(layout.get_copy_count() - 1));
+  return slots.empty() ? layout.get_witnesses() : slots;
 }
 
 // A rollback that was replayed from the audit log does not know the sequence of its snapshot.
@@ -284,7 +293,7 @@ bool has_reported_pairs(const ClusterState& state, const VolumeRecord& restored)
                                  ? std::ranges::count(found, view_id, get_accepted_view_id) >= 2
                                  : list_claimed_members(found, stripe).size() +
                                            list_uncreated_members(state, stripe).size() ==
-                                       wire::kMemberCount;
+                                       stripe.members.size();
     if (!is_complete) return false;
   }
   return true;
@@ -335,10 +344,9 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
     for (const OrphanRecord* member : members)
       transaction.push_back(
           state.make_write(OrphanTable::get_key(member->entry.record), std::monostate{}));
-    const MemberId excluded_id =
-        stripe.members[std::min(stripe.excluded_slot, wire::kWitnessSlot)].member_id;
+    const StripeRecord recorded = stripe;
     is_claimed ? drop_missing_members(members, stripe) : assign_members(context, members, stripe);
-    stripe.excluded_slot = find_excluded_slot(members, stripe, excluded_id);
+    stripe.excluded_slots = find_excluded_slots(members, stripe, recorded);
     if (!members.empty()) adopt_origin(*members.front(), stripe, volume.lease);
     stripe.is_clean = false;
     stripe.has_final_progress = false;  // Any number of holders may have written since the backup.

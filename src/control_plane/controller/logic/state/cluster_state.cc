@@ -79,10 +79,10 @@ bool has_same_membership(const VolumeRecord* first, const VolumeRecord* second,
          first->stripes[stripe_index].candidate == second->stripes[stripe_index].candidate;
 }
 
-// Calls visitor(store_id, bytes) for the members in `slots`, with a replica's space that a deletion
-// unbooks. `next` is the same volume afterwards, or null.
+// Calls visitor(store_id, bytes) for the members with `role`, with a replica's space that a
+// deletion unbooks. `next` is the same volume afterwards, or null.
 void visit_releases(const VolumeRecord& previous, const VolumeRecord* next, auto&& visitor,
-                    std::initializer_list<std::uint32_t> slots = {0, 1}) {
+                    MemberRole role = MemberRole::kReplica) {
   if (next != nullptr && next->snapshot_ids.size() >= previous.snapshot_ids.size()) return;
   for (std::size_t index = 0; index < previous.stripes.size(); ++index) {
     const StripeRecord& stripe = previous.stripes[index];
@@ -90,7 +90,9 @@ void visit_releases(const VolumeRecord& previous, const VolumeRecord* next, auto
     const std::uint64_t kept_bytes =
         next == nullptr ? 0 : get_demand(*next, next->stripes[index], 0).bytes;
     if (bytes <= kept_bytes) continue;
-    for (const std::uint32_t slot : slots)
+    const QuorumLayout layout = stripe.get_layout();
+    for (const std::uint32_t slot :
+         role == MemberRole::kWitness ? layout.get_witnesses() : layout.get_replicas())
       visitor(stripe.members[slot].store_id, bytes - kept_bytes);
   }
 }
@@ -320,7 +322,7 @@ const StoreEntry* ClusterState::find_store(StoreId store_id) const {
 Demand ClusterState::get_member_demand(const VolumeRecord& volume, const StripeRecord& stripe,
                                        std::uint32_t slot) const {
   Demand demand = get_demand(volume, stripe, slot);
-  for (const std::uint32_t replica_slot : {0, 1}) {
+  for (const std::uint32_t replica_slot : stripe.get_layout().get_replicas()) {
     const StoreEntry* replica = find_store(stripe.members[replica_slot].get_final_store_id());
     if (replica != nullptr && replica_slot != slot)
       demand.replica_domains.push_back(replica->domain_id);
@@ -461,11 +463,12 @@ void ClusterState::apply_volume(std::string_view name, const VolumeRecord* recor
       visit_releases(*previous, kept, [&](StoreId store_id, std::uint64_t bytes) {
         stores_[store_id].released_space.record_release(bytes, revision_);
       });
-      visit_releases(*previous, kept,
-                     [&](StoreId store_id, std::uint64_t bytes) {
-                       stores_[store_id].released_witness_space.record_release(bytes, revision_);
-                     },
-                     {wire::kWitnessSlot});
+      visit_releases(
+          *previous, kept,
+          [&](StoreId store_id, std::uint64_t bytes) {
+            stores_[store_id].released_witness_space.record_release(bytes, revision_);
+          },
+          MemberRole::kWitness);
     }
     volumes_by_id_.erase(previous->volume_id);
     volumes_.erase(entry);
@@ -670,7 +673,8 @@ void ClusterState::index_stripe(const VolumeRecord& volume, std::uint32_t stripe
     store.member_log.record_change(revision_, member.member_id);
     adjust_counter(store.reader_member_count, volume.is_reader, is_added);
     if (is_added) {
-      const auto role = slot == wire::kWitnessSlot ? MemberRole::kWitness : MemberRole::kReplica;
+      const auto role =
+          stripe.get_layout().is_witness(slot) ? MemberRole::kWitness : MemberRole::kReplica;
       store.members[member.member_id] = {.member_id = member.member_id,
                                          .volume_id = volume.volume_id,
                                          .stripe_index = stripe_index,
@@ -688,8 +692,8 @@ void ClusterState::index_stripe(const VolumeRecord& volume, std::uint32_t stripe
   book_stripe(volume, stripe_index, is_added);
   family_index_.index_stripe(volume, stripe_index, is_added);
   host_index_.index_stripe(volume, stripe_index, is_added);
-  if (stripe.candidate && stripe.candidate->replaced_slot != wire::kWitnessSlot) {
-    const Member& source = stripe.members[1 - stripe.candidate->replaced_slot];
+  if (stripe.candidate && stripe.get_layout().is_replica(stripe.candidate->replaced_slot)) {
+    const Member& source = stripe.members[stripe.get_source_slot(stripe.candidate->replaced_slot)];
     adjust_counter(stores_[source.store_id].outgoing_rebuild_count, 1, is_added);
     adjust_counter(stores_[stripe.candidate->member.store_id].incoming_rebuild_count, 1, is_added);
   }
@@ -703,7 +707,7 @@ void ClusterState::book_stripe(const VolumeRecord& volume, std::uint32_t stripe_
     is_added ? booking.add_demand(demand) : booking.remove_demand(demand);
   });
   if (!volume.interim_allocation) return;
-  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot) {
+  for (const std::uint32_t slot : stripe.get_layout().get_members()) {
     const Member& member = stripe.members[slot];
     StoreEntry& store = stores_[member.store_id];
     const std::uint64_t pending_bytes = get_pending_bytes(volume, stripe, slot);

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <fmt/core.h>
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <optional>
 #include <string>
 #include <variant>
@@ -43,18 +45,22 @@ struct Candidate {
   bool operator==(const Candidate&) const = default;
 };
 
+// One element for each member of a stripe, by slot. Two copies need no allocation.
+template <typename T>
+using SlotVector = absl::InlinedVector<T, kTwoCopies.get_member_count()>;
+
 struct StripeRecord {
-  std::array<Member, wire::kMemberCount> members;
+  SlotVector<Member> members = SlotVector<Member>(kTwoCopies.get_member_count());
   std::optional<Candidate> candidate;
   std::uint64_t membership_version = 1;
   Revision grant_revision = kCommitRevision;  // The last change of the lease or the membership.
   bool is_clean = true;
   bool is_available = true;
-  // The last report with is_available set this slot.
-  std::uint32_t excluded_slot = wire::kWitnessSlot;
+  // The members outside the quorum, according to the last report with is_available.
+  SlotSet excluded_slots = kTwoCopies.get_witnesses();
   std::uint64_t snapshot_block_count = 0;  // The sum of its snapshots' booked_block_count.
   Sequence origin_sequence{};              // Only a clone has one. See Origin.
-  // Both replicas have all snapshots up to this one, unless they are lost. A candidate has them too
+  // All replicas have all snapshots up to this one, unless they are lost. A candidate has them too
   // by the time it is swapped in.
   SnapshotId replicated_snapshot_id{};
   std::vector<wire::MemberProgress> member_progress;  // The progress that a holder last reported.
@@ -71,18 +77,31 @@ struct StripeRecord {
   std::optional<Candidate> replaced_member{};
   std::optional<MemberId> full_member_id{};  // See wire::StripeReport.
   // By slot: the stores' first_generation before the volume's first lease. See absent_members.h.
-  std::optional<std::array<std::uint64_t, wire::kMemberCount>> initial_generations{};
+  std::optional<SlotVector<std::uint64_t>> initial_generations{};
   // See wire::StripeReport for both.
   bool is_isolated = false;
   bool needs_replica_renewal = false;
 
+  QuorumLayout get_layout() const {
+    return members.size() == kThreeCopies.get_member_count() ? kThreeCopies : kTwoCopies;
+  }
+  Quorum get_quorum() const { return {get_layout(), get_layout().get_members() - excluded_slots}; }
+  // Returns the slots of the members for which predicate(member) holds.
+  SlotSet filter_slots(auto&& predicate) const {
+    return get_layout().get_members().filter(
+        [&](std::uint32_t slot) { return std::invoke(predicate, members[slot]); });
+  }
+  std::optional<std::uint32_t> find_slot(MemberId member_id) const {
+    return filter_slots([&](const Member& member) { return member.member_id == member_id; })
+        .find_first();
+  }
   bool has_destination() const {
     return std::ranges::any_of(members,
                                [](const Member& member) { return member.destination.has_value(); });
   }
   // Returns whether the holder serves without the replica in `slot`.
   bool is_excluding(std::uint32_t slot) const {
-    return !is_clean && slot == excluded_slot && slot != wire::kWitnessSlot;
+    return !is_clean && get_quorum().get_excluded_replicas().contains(slot);
   }
   bool is_replacing(std::uint32_t slot) const {
     return candidate && candidate->replaced_slot == slot;
@@ -94,7 +113,17 @@ struct StripeRecord {
   }
 
   // Returns the slot of one replica that receives the stripe's writes.
-  std::uint32_t get_metered_slot() const { return excluded_slot == 0 ? 1 : 0; }
+  std::uint32_t get_metered_slot() const {
+    return get_quorum().get_replicas().find_first().value_or(0);
+  }
+  // Returns the replica from which a candidate for the one in `slot` is expected to copy. The
+  // result depends on `members` alone, because ClusterState indexes it.
+  std::uint32_t get_source_slot(std::uint32_t slot) const {
+    return std::ranges::min(get_layout().get_replicas().without(slot), {},
+                            [&](std::uint32_t option) {
+                              return members[option].is_lost || members[option].is_given_up;
+                            });
+  }
 
   bool is_repairing() const { return candidate && !members[candidate->replaced_slot].destination; }
 
@@ -106,10 +135,16 @@ struct StripeRecord {
   }
 };
 
-// Calls visitor(member, slot) for the three members, then for any candidate with the slot that it
+// Returns a clean stripe whose members have yet to be placed.
+inline StripeRecord make_stripe(QuorumLayout layout) {
+  return {.members = SlotVector<Member>(layout.get_member_count()),
+          .excluded_slots = layout.get_witnesses()};
+}
+
+// Calls visitor(member, slot) for the members, then for any candidate with the slot that it
 // replaces.
 void visit_members(auto& stripe, auto&& visitor) {
-  for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+  for (std::uint32_t slot = 0; slot < stripe.members.size(); ++slot)
     visitor(stripe.members[slot], slot);
   if (stripe.candidate) visitor(stripe.candidate->member, stripe.candidate->replaced_slot);
 }
@@ -266,6 +301,7 @@ struct VolumeRecord {
   std::string_view get_placement_host() const {
     return host_names.empty() ? std::string_view{} : host_names.back();
   }
+  QuorumLayout get_layout() const { return stripes.front().get_layout(); }
   bool is_predecessor() const { return lineage && lineage->is_predecessor; }
   VolumeId get_lineage_id() const { return lineage ? lineage->lineage_id : volume_id; }
   bool is_pending(SnapshotId snapshot_id) const {

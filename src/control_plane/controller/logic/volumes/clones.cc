@@ -58,8 +58,8 @@ void check_replicated(const ClusterState& state, const SnapshotRecord& snapshot)
     return member.is_lost || !store.is_current || store.node_state == api::NodeState::kRemoved;
   };
   for (const StripeRecord& stripe : volume.stripes) {
-    if (stripe.replicated_snapshot_id < snapshot.snapshot_id || is_lost(stripe.members[0]) ||
-        is_lost(stripe.members[1])) {
+    if (stripe.replicated_snapshot_id < snapshot.snapshot_id ||
+        !(stripe.filter_slots(is_lost) & stripe.get_layout().get_replicas()).empty()) {
       throw Error(StatusCode::kBusy,
                   fmt::format("snapshot \"{}\" is not known to be on both replicas; clone it when "
                               "`keel volume show` reports its volume as clean",
@@ -77,17 +77,20 @@ void inherit_snapshot(const Context& context, const SnapshotRecord& snapshot, Vo
   clone.volume_key = parent.volume_key;
   // The clone's sequences must be higher than those in the snapshot.
   clone.lease.epoch = parent.lease.epoch;
-  clone.stripes.assign(parent.stripes.size(), {});
+  clone.stripes.assign(parent.stripes.size(), make_stripe(parent.get_layout()));
   for (std::size_t index = 0; index < clone.stripes.size(); ++index) {
     const StripeRecord& parent_stripe = parent.stripes[index];
     StripeRecord& stripe = clone.stripes[index];
     stripe.origin_sequence = snapshot.stripes[index].sequence;
     if (parent.origin) stripe.ancestors = list_ancestors(parent, parent_stripe);
-    for (std::uint32_t slot = 0; slot < wire::kMemberCount; ++slot)
+    for (const std::uint32_t slot : stripe.get_layout().get_members())
       stripe.members[slot] = {context.generate_id<MemberId>(),
                               parent_stripe.members[slot].store_id};
-    stripe.is_clean = parent_stripe.is_clean && context.is_reachable(stripe.members[0]) &&
-                      context.is_reachable(stripe.members[1]);
+    stripe.is_clean =
+        parent_stripe.is_clean &&
+        std::ranges::all_of(stripe.get_layout().get_replicas(), [&](std::uint32_t slot) {
+          return context.is_reachable(stripe.members[slot]);
+        });
   }
 }
 
@@ -132,7 +135,6 @@ void check_writable(const VolumeRecord& volume) {
 }
 
 bool has_waiting_reader(const Context& context, const VolumeRecord& volume) {
-  const auto is_live = [&](const Member& member) { return context.is_live(member); };
   for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
     const StripeRecord& stripe = volume.stripes[index];
     const auto is_waiting = [&](VolumeId clone_id) {
@@ -141,7 +143,7 @@ bool has_waiting_reader(const Context& context, const VolumeRecord& volume) {
              stripe.replicated_snapshot_id < clone.origin->snapshot_id;
     };
     if (stripe.replicated_snapshot_id < volume.last_snapshot_id &&
-        std::ranges::count_if(stripe.members, is_live) >= 2 &&
+        context.has_live_majority(stripe) &&
         std::ranges::any_of(context.state.get_clone_ids(volume.volume_id), is_waiting))
       return true;
   }

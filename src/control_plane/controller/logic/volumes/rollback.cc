@@ -14,17 +14,20 @@
 namespace keel::controller {
 namespace {
 
-// Returns whether two members of one of the volume's stripes could still serve a holder.
+// Returns whether a majority of one of the volume's stripes could still serve a holder.
 bool can_serve_holder(const VolumeRecord& volume) {
   return std::ranges::any_of(volume.stripes, [](const StripeRecord& stripe) {
-    return std::ranges::count_if(stripe.members, &Member::is_lost) < 2;
+    return !stripe.get_layout().is_majority(stripe.filter_slots(&Member::is_lost));
   });
 }
 
 // Returns whether each stripe of `successor` has its replicas on the same stores as in `volume`.
 bool has_same_replica_stores(const VolumeRecord& volume, const VolumeRecord& successor) {
   const auto get_store_ids = [](const StripeRecord& stripe) {
-    return std::minmax({stripe.members[0].store_id, stripe.members[1].store_id});
+    std::set<StoreId> store_ids;
+    for (const std::uint32_t slot : stripe.get_layout().get_replicas())
+      store_ids.insert(stripe.members[slot].store_id);
+    return store_ids;
   };
   return std::ranges::equal(volume.stripes, successor.stripes, {}, get_store_ids, get_store_ids);
 }
