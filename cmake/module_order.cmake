@@ -7,7 +7,8 @@ set(modules
     control_plane/security control_plane/http control_plane/api control_plane/metrics
     control_plane/leases control_plane/controller
     node
-    front_ends/exports front_ends/nbd front_ends/vhost front_ends/library front_ends/agent
+    front_ends/exports front_ends/nbd front_ends/nvme front_ends/vhost
+    front_ends/library front_ends/agent
     tools/setup tools/dev tools/bench tools/cli)
 # The two ends of a protocol share only its messages.
 set(forbidden_in_data_plane/client data_plane/shard)

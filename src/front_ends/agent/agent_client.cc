@@ -75,6 +75,7 @@ void to_json(nlohmann::json& json, const AttachmentInfo& info) {
           {"tenant", info.tenant},
           {"uri", info.uri},
           {"read_only_uri", info.read_only_uri},
+          {"serial_number", info.serial_number},
           {"size_bytes", info.size_bytes},
           {"state", to_string(info.state)},
           {"core_index", info.core_index},
@@ -88,6 +89,7 @@ void from_json(const nlohmann::json& json, AttachmentInfo& info) {
   json.at("tenant").get_to(info.tenant);
   json.at("uri").get_to(info.uri);
   json.at("read_only_uri").get_to(info.read_only_uri);
+  info.serial_number = json.value("serial_number", "");
   json.at("size_bytes").get_to(info.size_bytes);
   info.state = parse_state(json.at("state").get<std::string>());
   json.at("core_index").get_to(info.core_index);
@@ -111,6 +113,7 @@ AttachmentInfo AgentClient::attach_volume(const std::string& volume_name,
   body["allow_stale_memory"] = options.allows_stale_memory;
   body["caller_process_ids"] = list_ancestor_ids();
   body["vhost"] = options.protocol == Protocol::kVhost;
+  body["nvme"] = options.protocol == Protocol::kNvme;
   return call_agent(kAttachRoute, body);
 }
 
@@ -122,6 +125,12 @@ void AgentClient::detach_volume(const std::string& volume_name, bool force) cons
   nlohmann::json body = make_selector(volume_name);
   body["force"] = force;
   call_agent(kDetachRoute, body);
+}
+
+std::optional<AttachmentInfo> AgentClient::find_attachment(const std::string& volume_name) const {
+  const nlohmann::json reply = call_agent(kLookupRoute, make_selector(volume_name));
+  if (reply.is_null()) return std::nullopt;
+  return reply.get<AttachmentInfo>();
 }
 
 std::vector<AttachmentInfo> AgentClient::list_attachments() const {

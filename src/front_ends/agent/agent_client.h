@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -27,10 +28,12 @@ struct AttachmentInfo {
   std::string volume_name;
   std::string tenant;
   // "nbd+unix:///?socket=PATH", or the path of the vhost-user socket. It is the same for each
-  // attach of the volume through this agent.
+  // attach of the volume through this agent. With NVMe, see nvme::format_uri: it has the secret NQN
+  // in the result of an attach, and otherwise the public one.
   std::string uri;
   // The same for clients that cannot write, and never exclude a writer. Only NBD has one.
   std::string read_only_uri;
+  std::string serial_number;  // Of an NVMe or vhost-user-blk device.
   std::uint64_t size_bytes = 0;
   AttachmentState state = AttachmentState::kAttaching;
   std::uint32_t core_index = 0;
@@ -70,7 +73,7 @@ class AgentClient {
 
   // Returns when the previous holder is fenced. Attaching an attached volume returns the same URI.
   // Throws kConflict if the volume is attached elsewhere and the attach is not forced, or if it is
-  // attached here with the other protocol.
+  // attached here with another protocol.
   AttachmentInfo attach_volume(const std::string& volume_name,
                                const AttachOptions& options = {}) const;
 
@@ -81,6 +84,11 @@ class AgentClient {
   // Closes the volume's connections and releases its lease. Throws kNotFound if this agent has
   // not attached the volume, and kConflict if it has connections and `force` is false.
   void detach_volume(const std::string& volume_name, bool force) const;
+
+  // Follows a rename if a controller answers.
+  std::optional<AttachmentInfo> find_attachment(const std::string& volume_name) const;
+
+  const std::string& get_tenant() const { return tenant_; }
 
   // Those of all tenants, sorted by volume_name.
   std::vector<AttachmentInfo> list_attachments() const;

@@ -3,6 +3,7 @@
 #include "common/config/table.h"
 #include "control_plane/metrics/metrics_config.h"
 #include "front_ends/agent/agent_daemon.h"
+#include "keel/status.h"
 
 namespace keel::agent {
 namespace {
@@ -17,6 +18,22 @@ void check_length(const config::Table& table, std::string_view key, const std::s
                                       value.size(), bytes_max));
 }
 
+Endpoint read_address(const config::Table& table, std::string_view key) {
+  const std::string text = table.get_string(key);
+  std::optional<Endpoint> endpoint;
+  try {
+    endpoint =
+        parse_endpoint(text.find(':') == std::string::npos ? text + ":0" : "[" + text + "]:0");
+  } catch (const Error&) {
+    endpoint.reset();
+  }
+  if (!endpoint || endpoint == kAnyIpv4Endpoint || endpoint == kAnyIpv6Endpoint) {
+    table.reject_value(
+        key, fmt::format("expected one IP address of this host, without a port, not \"{}\"", text));
+  }
+  return *endpoint;
+}
+
 }  // namespace
 
 AgentConfig load_agent_config(const std::filesystem::path& path) {
@@ -29,6 +46,8 @@ AgentConfig load_agent_config(const std::filesystem::path& path) {
   config.socket_directory = table.get_path("socket_directory", config.state_directory);
   config.control_socket = table.get_path("control_socket", config.socket_directory / "agent.sock");
   if (table.has_key("nbd_listen")) config.nbd_listen = table.get_endpoint("nbd_listen");
+  if (table.has_key("nvme_address")) config.nvme_address = read_address(table, "nvme_address");
+  config.nvme_port = table.get_integer("nvme_port", 1, UINT16_MAX, config.nvme_port);
   config.cpus = table.get_cpu_list("cpus", config.cpus);
   config.core_count = table.get_integer("core_count", 1, kCoreCountMax, config.core_count);
   if (table.has_key("core_capacity_iops"))

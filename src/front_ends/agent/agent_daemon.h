@@ -29,6 +29,8 @@ inline constexpr std::uint64_t kCoreCapacityIopsMax = 1'000'000'000;
 //   socket_directory = "/run/keel"           # default: state_directory
 //   control_socket = "/run/keel/agent.sock"  # default: agent.sock in socket_directory
 //   nbd_listen = "10.0.2.17:10809"           # default: no NBD over TCP
+//   nvme_address = "10.0.2.17"               # default: a loopback address
+//   nvme_port = 4420                         # default: 420
 //   cpus = "2-3"                             # or: core_count = 2
 //   metrics_listen = "127.0.0.1:7403"        # default: no metrics
 struct AgentConfig {
@@ -45,6 +47,11 @@ struct AgentConfig {
   std::filesystem::path control_socket;
   // Serves the volumes of AgentClient::export_over_tcp, always with TLS.
   std::optional<Endpoint> nbd_listen;
+  // Serves the NVMe exports. By default, the agent's identifier selects a loopback address.
+  std::optional<Endpoint> nvme_address;  // Without a port.
+  // Any local user could take an unprivileged port while the agent restarts, and then serve the
+  // kernel's block devices.
+  std::uint16_t nvme_port = 420;
 
   // One pinned, spinning core for each entry. If it is empty, the agent runs core_count cores that
   // are not pinned and that block when idle.

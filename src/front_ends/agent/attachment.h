@@ -18,8 +18,8 @@ class Attachment {
              ExportDescriptors descriptors, ExportEnvironment& environment);
   ~Attachment() { close(); }
 
-  // Only its tenant, identifiers, protocol and is_read_only may be read while another thread
-  // changes the attachment.
+  // Only its tenant, identifiers, protocol, secret and is_read_only may be read while another
+  // thread changes the attachment.
   const AttachmentRecord& get_record() const { return record_; }
   VolumeId get_volume_id() const { return record_.volume_id; }
   VolumeId get_lineage_id() const { return record_.lineage_id; }

@@ -12,6 +12,7 @@
 #include "common/logging/log.h"
 #include "common/reactor/thread.h"
 #include "front_ends/agent/export_address.h"
+#include "front_ends/nvme/address.h"
 
 namespace keel::agent {
 namespace {
@@ -40,6 +41,11 @@ std::vector<std::unique_ptr<Core>> start_cores(const AgentConfig& config) {
   }
   reactor::set_allowed_cpus(reactor::get_background_cpus(config.cpus));
   return cores;
+}
+
+Endpoint get_nvme_endpoint(const AgentConfig& config, const StateStore& state_store) {
+  return {config.nvme_address.value_or(derive_loopback_address(state_store.get_agent_id())).address,
+          config.nvme_port};
 }
 
 AttachmentRecord make_record(const VolumeName& volume_name, const wire::Lease& lease,
@@ -83,10 +89,12 @@ void add_recorded_base_snapshots(const AttachmentRecord& record, wire::Lease& le
 void check_protocol(const Attachment& attachment, const VolumeName& volume_name,
                     Protocol expected) {
   if (attachment.get_record().protocol == expected) return;
-  throw Error(
-      StatusCode::kConflict,
-      fmt::format("volume {} is attached {} --vhost; detach it first to change its protocol",
-                  to_string(volume_name), expected == Protocol::kNbd ? "with" : "without"));
+  const Protocol actual = attachment.get_record().protocol;
+  const bool is_nbd = actual == Protocol::kNbd;
+  throw Error(StatusCode::kConflict,
+              fmt::format("volume {} is attached {} --{}; detach it first to change its protocol",
+                          to_string(volume_name), is_nbd ? "without" : "with",
+                          (is_nbd ? expected : actual) == Protocol::kNvme ? "nvme" : "vhost"));
 }
 
 void check_no_connections(const Attachment& attachment, const VolumeName& volume_name) {
@@ -144,7 +152,9 @@ AttachmentManager::AttachmentManager(const AgentConfig& config)
       cores_(start_cores(config)),
       admission_(cores_.size(), config.core_capacity_iops),
       descriptor_store_(config.socket_directory),
-      export_environment_{.client_recorder = ClientRecorder{connected_clients_}},
+      export_environment_{.state_store = state_store_,
+                          .client_recorder = ClientRecorder{connected_clients_},
+                          .nvme_gateway = NvmeGateway{get_nvme_endpoint(config, state_store_)}},
       control_client_({.controller_urls = config.controller_access.controller_urls,
                        .token = config.controller_access.token,
                        .ca_file = config.controller_access.ca_file}),
@@ -153,6 +163,7 @@ AttachmentManager::AttachmentManager(const AgentConfig& config)
       lease_manager_(control_client_) {
   restore_attachments();
   descriptor_store_.remove_unused_descriptors();
+  try_start_nvme_gateway();
   background_thread_ =
       std::jthread(std::bind_front(&AttachmentManager::resume_all_attachments, this));
   record_thread_ = std::jthread(std::bind_front(&AttachmentManager::save_records, this));
@@ -179,13 +190,24 @@ void AttachmentManager::restore_attachments() {
   }
 }
 
+void AttachmentManager::try_start_nvme_gateway() try {
+  for (const std::shared_ptr<Attachment>& attachment : get_attachments()) {
+    if (attachment->get_record().protocol == Protocol::kNvme)
+      return export_environment_.nvme_gateway.listen();
+  }
+} catch (const Error& error) {
+  logging::log_error("cannot serve the NVMe exports yet", {{"error", error.what()}});
+}
+
 AttachmentInfo AttachmentManager::attach_volume(const VolumeName& volume_name,
                                                 const AttachOptions& options) {
+  NvmeGateway& nvme_gateway = export_environment_.nvme_gateway;
+  if (options.protocol == Protocol::kNvme) nvme_gateway.listen();
   const std::shared_ptr<Attachment> attachment = ensure_attachment(volume_name, options);
   if (options.allows_stale_memory) allow_stale_memory(*attachment);
   // Without the VolumeLock, so that a detach can end the wait.
   attachment->wait_until_attached(kAttachTimeout);
-  const std::optional<AttachmentInfo> info = attachment->get_info();
+  std::optional<AttachmentInfo> info = attachment->get_info();
   if (!info) {
     throw Error(StatusCode::kUnavailable,
                 fmt::format("volume {} was detached, or the agent stopped, during the attach",
@@ -203,6 +225,9 @@ AttachmentInfo AttachmentManager::attach_volume(const VolumeName& volume_name,
                             "again or detach",
                             to_string(volume_name), kAttachTimeout.count()));
   }
+  if (options.protocol == Protocol::kNvme)
+    info->uri =
+        nvme::format_uri({nvme_gateway.get_endpoint(), attachment->get_record().secret_nqn});
   return *info;
 }
 
@@ -309,6 +334,20 @@ bool AttachmentManager::try_detach_volume(const VolumeName& volume_name, VolumeI
   return true;
 }
 
+std::optional<AttachmentInfo> AttachmentManager::look_up_attachment(const VolumeName& volume_name) {
+  const VolumeLock name_lock(*this, volume_name);
+  std::vector<VolumeId> volume_ids;
+  try {
+    if (const auto volume_id = resolve_name(volume_name)) volume_ids.push_back(*volume_id);
+  } catch (const Error&) {
+    if (list_volume_ids(volume_name).size() != 1) throw;
+  }
+  std::ranges::copy(list_volume_ids(volume_name), std::back_inserter(volume_ids));
+  for (const VolumeId volume_id : volume_ids)
+    if (const auto attachment = find_attachment(volume_id)) return attachment->get_info();
+  return std::nullopt;
+}
+
 std::vector<AttachmentInfo> AttachmentManager::list_attachments() const {
   std::vector<AttachmentInfo> infos;
   for (const auto& attachment : get_attachments()) {
@@ -331,6 +370,7 @@ void AttachmentManager::stop() {
   record_thread_.request_stop();
   standby_thread_.request_stop();
   control_client_.cancel_calls();
+  export_environment_.nvme_gateway.stop();
   save_connected_clients(/*is_final=*/true);
   disconnected_clients_.repeat_failed_save();
   for (const auto& attachment : get_attachments()) {
@@ -476,6 +516,8 @@ void AttachmentManager::admit_former_clients(const wire::Lease& lease, Protocol 
 }
 
 std::vector<ClientProcess> AttachmentManager::list_clients(const Attachment& attachment) const {
+  // An NVMe host loses its secret with the attachment.
+  if (attachment.get_record().protocol == Protocol::kNvme) return {};
   std::vector<ClientProcess> processes =
       connected_clients_.list_awaited_clients(attachment.get_record());
   const std::vector<ClientProcess> saved_processes =
@@ -545,6 +587,7 @@ std::shared_ptr<Attachment> AttachmentManager::export_lease(const wire::Lease& l
   AttachmentRecord record = make_record(volume_name, lease, booking->get_protocol(), state_store_);
   record.core_index = booking->get_core_index();
   record.core_count = cores_.size();
+  if (record.protocol == Protocol::kNvme) record.secret_nqn = nvme::generate_secret_nqn();
   if (continued != nullptr) {
     record.has_handed_over = continued->has_handed_over();
     record.allows_stale_memory = continued->get_record().allows_stale_memory;
@@ -682,6 +725,7 @@ void AttachmentManager::save_records(const std::stop_token& stop_token) {
     if (repeats_failures) {
       retry_time = BootClock::now() + kRecordRetryDelay;
       disconnected_clients_.repeat_failed_save();
+      try_start_nvme_gateway();
     }
     for (const auto& attachment : get_attachments()) {
       if (!attachment->has_changed() && !(repeats_failures && attachment->has_unsaved_record()))

@@ -38,6 +38,7 @@ class AttachmentManager {
   AttachmentInfo attach_volume(const VolumeName& volume_name, const AttachOptions& options);
   AttachmentInfo export_over_tcp(const VolumeName& volume_name);
   void detach_volume(const VolumeName& volume_name, bool force);
+  std::optional<AttachmentInfo> look_up_attachment(const VolumeName& volume_name);
   std::vector<AttachmentInfo> list_attachments() const;
   std::vector<VolumeSample> sample_volumes() const;
 
@@ -53,6 +54,8 @@ class AttachmentManager {
   bool is_stopped() const { return record_thread_.get_stop_token().stop_requested(); }
 
   void restore_attachments();
+  // If there is an NVMe export. Only logs a failure.
+  void try_start_nvme_gateway();
 
   // Returns the volume that has the name now. Afterwards, any other attachment with this name is
   // that of a deleted volume. Only a controller knows of a rename, so it needs one.

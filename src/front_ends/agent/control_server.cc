@@ -43,9 +43,19 @@ VolumeName get_volume_name(const json& body) {
   return volume;
 }
 
+Protocol get_protocol(const json& body) {
+  if (!body.value("nvme", false))
+    return body.value("vhost", false) ? Protocol::kVhost : Protocol::kNbd;
+  for (const char* key : {"vhost", "standby", "allow_reconnect"}) {
+    if (body.value(key, false))
+      throw Error(StatusCode::kInvalidArgument, fmt::format("nvme excludes {}", key));
+  }
+  return Protocol::kNvme;
+}
+
 AttachOptions get_attach_options(const json& body) {
   return {.is_forced = body.value("force", false),
-          .protocol = body.value("vhost", false) ? Protocol::kVhost : Protocol::kNbd,
+          .protocol = get_protocol(body),
           .is_standby = body.value("standby", false),
           .allows_reconnect = body.value("allow_reconnect", false),
           .allows_stale_memory = body.value("allow_stale_memory", false),
@@ -77,6 +87,10 @@ ControlServer::Routes ControlServer::make_routes(AttachmentManager& manager) {
   routes[{"POST", kDetachRoute}] = [&manager](const json& body) {
     manager.detach_volume(get_volume_name(body), body.value("force", false));
     return json::object();
+  };
+  routes[{"POST", kLookupRoute}] = [&manager](const json& body) {
+    const std::optional<AttachmentInfo> info = manager.look_up_attachment(get_volume_name(body));
+    return info ? json(*info) : json(nullptr);
   };
   routes[{"GET", kAttachmentsRoute}] = [&manager](const json&) {
     return json(manager.list_attachments());

@@ -14,7 +14,7 @@ namespace {
 
 // Smaller ones would all go to the core that has one large reservation fewer, whatever their caps.
 constexpr std::uint64_t kLargeReservationIops = 2000;
-constexpr std::uint64_t kNbdCostFactor = 2;
+constexpr std::uint64_t kSocketCostFactor = 2;  // For NBD and NVMe.
 // The booked time of a request, as a multiple of the client engine's time for a batched write. With
 // 128 volumes, whose state does not fit the cache, a write took up to four times as long.
 constexpr int kOverheadFactor = 5;
@@ -25,7 +25,7 @@ constexpr std::uint64_t kMeasuredIopsMin = 20'000;
 constexpr std::uint64_t kMeasuredIopsMax = 30'000;
 
 std::uint64_t get_booked_iops(std::uint64_t reservation_iops, Protocol protocol) {
-  return reservation_iops * (protocol == Protocol::kNbd ? kNbdCostFactor : 1);
+  return reservation_iops * (protocol == Protocol::kVhost ? 1 : kSocketCostFactor);
 }
 
 std::uint64_t measure_core_capacity() {
@@ -93,8 +93,8 @@ CoreBooking CoreAdmission::admit_volume(std::uint64_t reservation_iops, Protocol
                     "agent core through {}; with core_count={} and core_capacity_iops={}, at most "
                     "{} are free on a core; attach the volume on another host, lower its "
                     "reservation, or give the agent more cores",
-                    reservation_iops, required_iops, protocol == Protocol::kNbd ? "NBD" : "vhost",
-                    loads_.size(), load.capacity_iops.load(), load.get_free_iops()));
+                    reservation_iops, required_iops, to_string(protocol), loads_.size(),
+                    load.capacity_iops.load(), load.get_free_iops()));
   }
   return std::make_unique<Booking>(load, index, protocol, reservation_iops);
 }

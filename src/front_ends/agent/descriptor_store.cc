@@ -61,6 +61,7 @@ DescriptorStore::DescriptorStore(const std::filesystem::path& socket_directory)
 }
 
 ExportDescriptors DescriptorStore::open_export(VolumeId volume_id, Protocol protocol) {
+  if (protocol == Protocol::kNvme) return {};
   const std::string name = format_identity(volume_id);
   const std::filesystem::path path = get_socket_path(socket_directory_, volume_id, protocol);
   reactor::FileDescriptor inherited;
@@ -89,6 +90,7 @@ ExportDescriptors DescriptorStore::open_export(VolumeId volume_id, Protocol prot
 }
 
 void DescriptorStore::remove_export(VolumeId volume_id, Protocol protocol) const {
+  if (protocol == Protocol::kNvme) return;
   unlink(get_socket_path(socket_directory_, volume_id, protocol).c_str());
   unlink(get_read_only_socket_path(socket_directory_, volume_id).c_str());
   remove_descriptor(format_identity(volume_id));

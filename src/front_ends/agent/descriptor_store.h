@@ -11,6 +11,7 @@
 
 namespace keel::agent {
 
+// An NVMe export has none, because its connections come from the NvmeGateway.
 struct ExportDescriptors {
   std::filesystem::path socket_path;
   reactor::FileDescriptor listener;

@@ -7,6 +7,8 @@
 
 #include <string_view>
 
+#include "control_plane/security/secrets.h"
+
 namespace keel::agent {
 namespace {
 
@@ -65,6 +67,12 @@ std::filesystem::path get_socket_path(const std::filesystem::path& socket_direct
 std::filesystem::path get_read_only_socket_path(const std::filesystem::path& socket_directory,
                                                 VolumeId volume_id) {
   return socket_directory / (format_identity(volume_id) + ".read");
+}
+
+Endpoint derive_loopback_address(const std::string& agent_id) {
+  const security::Sha256 hash = security::compute_sha256(agent_id);
+  return parse_endpoint(
+      fmt::format("127.{}.{}.{}:0", 1 + hash[0] % 254, hash[1], 1 + hash[2] % 254));
 }
 
 std::string format_uri(const std::filesystem::path& socket_path) {

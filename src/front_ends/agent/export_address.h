@@ -32,6 +32,9 @@ std::filesystem::path get_socket_path(const std::filesystem::path& socket_direct
 std::filesystem::path get_read_only_socket_path(const std::filesystem::path& socket_directory,
                                                 VolumeId volume_id);
 
+// Returns an address in 127.0.0.0/8, so that the agents of one machine can all have the same port.
+Endpoint derive_loopback_address(const std::string& agent_id);
+
 // Returns the NBD URI of the default export on `socket_path`.
 std::string format_uri(const std::filesystem::path& socket_path);
 // Returns the NBD URI for TLS. It names this host if `endpoint` has a wildcard address.

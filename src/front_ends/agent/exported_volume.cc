@@ -4,7 +4,9 @@
 #include <utility>
 
 #include "front_ends/agent/export_address.h"
+#include "front_ends/agent/nvme/routed_export.h"
 #include "front_ends/nbd/export.h"
+#include "front_ends/nvme/address.h"
 #include "front_ends/vhost/export.h"
 
 namespace keel::agent {
@@ -36,6 +38,18 @@ ExportedVolume::ExportedVolume(Core& core, CoreBooking booking, const Attachment
             .tenant = record.tenant,
             .size_bytes = record.size_bytes,
             .core_index = core.get_index()} {
+  info_.serial_number = format_identity(record.lineage_id);
+  for (const auto& [id, name] : record.base_snapshot_names)
+    recorded_base_snapshots_.push_back({name, id});
+  exports::Volume& volume = *this;
+  if (record.protocol == Protocol::kNvme) {
+    NvmeGateway& gateway = environment.nvme_gateway;
+    info_.uri = nvme::format_uri({gateway.get_endpoint(), nvme::get_public_nqn(record.secret_nqn)});
+    export_ = std::make_unique<RoutedNvmeExport>(
+        core, gateway, environment.state_store.get_nvme_history_path(record.volume_id),
+        record.secret_nqn, info_.serial_number, volume);
+    return;
+  }
   std::unique_ptr<io::Listener> listener;
   if (record.is_read_only) {
     listener = core.get_reactor().adopt_listener(std::move(descriptors.listener));
@@ -44,7 +58,6 @@ ExportedVolume::ExportedVolume(Core& core, CoreBooking booking, const Attachment
         core.get_reactor(), core.get_server().get_timers(), environment.client_recorder,
         record.volume_id, std::move(descriptors.listener));
   }
-  exports::Volume& volume = *this;
   if (record.protocol == Protocol::kNbd) {
     info_.uri = format_uri(descriptors.socket_path);
     info_.read_only_uri = format_uri(descriptors.read_only_socket_path);
@@ -56,12 +69,10 @@ ExportedVolume::ExportedVolume(Core& core, CoreBooking booking, const Attachment
   } else {
     info_.uri = descriptors.socket_path;
     export_ = std::make_unique<vhost::Export>(
-        core.get_server(), core.get_queue_poller(), environment.unmapper,
-        format_identity(record.lineage_id), volume, std::move(listener),
-        std::move(descriptors.session_store).value(), std::move(descriptors.saved_session));
+        core.get_server(), core.get_queue_poller(), environment.unmapper, info_.serial_number,
+        volume, std::move(listener), std::move(descriptors.session_store).value(),
+        std::move(descriptors.saved_session));
   }
-  for (const auto& [id, name] : record.base_snapshot_names)
-    recorded_base_snapshots_.push_back({name, id});
 }
 
 void ExportedVolume::hold_lease(leases::LeaseManager& lease_manager, const wire::Lease& lease) {

@@ -12,6 +12,7 @@
 #include "front_ends/agent/core_admission.h"
 #include "front_ends/agent/descriptor_store.h"
 #include "front_ends/agent/event_log.h"
+#include "front_ends/agent/nvme/gateway.h"
 #include "front_ends/agent/recording_listener.h"
 #include "front_ends/agent/state_store.h"
 #include "front_ends/agent/volume_sample.h"
@@ -23,7 +24,9 @@ namespace keel::agent {
 
 // What all exports of an agent share.
 struct ExportEnvironment {
+  const StateStore& state_store;
   ClientRecorder client_recorder;
+  NvmeGateway nvme_gateway;
   vhost::Unmapper unmapper{};
   EventLog event_log{};
   WakeSignal save_signal{};  // Wakes the thread that saves the attachments' records.

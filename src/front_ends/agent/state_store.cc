@@ -21,7 +21,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttachmentRecord, volume_name, volume_id, lea
                                    size_bytes, tenant, is_read_only, reservation_iops,
                                    base_snapshot_names, protocol, lock_id, lineage_id, former_names,
                                    base_snapshot_sequences, is_superseded, core_index, core_count,
-                                   has_handed_over, allows_stale_memory)
+                                   has_handed_over, allows_stale_memory, secret_nqn)
 
 namespace {
 
@@ -94,6 +94,7 @@ std::vector<AttachmentRecord> StateStore::load_records() const {
       json.emplace("core_count", 0);
       json.emplace("has_handed_over", false);
       json.emplace("allows_stale_memory", false);
+      json.emplace("secret_nqn", "");
       AttachmentRecord record = json;
       api::validate_attachment_name(record.volume_name);
       record.has_handed_over |= has_handover_marker(record.volume_id);
@@ -137,6 +138,7 @@ void StateStore::remove_record(VolumeId volume_id) const {
   // The keys go first, so that a crash cannot leave them to the next attachment.
   remove_pre_shared_keys(volume_id);
   remove_file(get_path(volume_id, kRecordExtension));
+  unlink(get_nvme_history_path(volume_id).c_str());  // The next attachment would ignore it.
   set_handover_marker(volume_id, false);
 }
 

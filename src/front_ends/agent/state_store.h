@@ -37,6 +37,7 @@ struct AttachmentRecord {
   std::size_t core_count = 0;        // Of the agent that selected core_index.
   bool has_handed_over = false;      // See exports::Volume. Only for vhost-user-blk.
   bool allows_stale_memory = false;  // Likewise.
+  std::string secret_nqn{};          // Only for NVMe. Each attachment has a new one.
 
   VolumeName get_name() const { return {volume_name, tenant}; }
   bool operator==(const AttachmentRecord&) const = default;
@@ -77,6 +78,11 @@ class StateStore {
   // Returns the key's bytes. It does not throw.
   std::optional<std::string> find_pre_shared_key(const KeyIdentity& identity) const;
   void remove_pre_shared_keys(VolumeId volume_id) const;
+
+  // See admit_nvme_host. It performs no I/O, and remove_record removes the file.
+  std::filesystem::path get_nvme_history_path(VolumeId volume_id) const {
+    return get_path(volume_id, ".nvme-hosts");
+  }
 
  private:
   void set_handover_marker(VolumeId volume_id, bool is_present) const;

@@ -7,9 +7,18 @@
 #include "tools/bench/multi_client_transport.h"
 #include "tools/bench/native_transport.h"
 #include "tools/bench/nbd_transport.h"
+#include "tools/bench/nvme_transport.h"
 #include "tools/bench/vhost_transport.h"
 
 namespace keel::bench {
+namespace {
+
+agent::Protocol get_protocol(Interface interface) {
+  if (interface == Interface::kNvme) return agent::Protocol::kNvme;
+  return interface == Interface::kVhost ? agent::Protocol::kVhost : agent::Protocol::kNbd;
+}
+
+}  // namespace
 
 Backend::Backend(const Scenario& scenario, const RunOptions& options) : options_(options) {
   if (std::ranges::any_of(scenario.groups, &Group::has_own_client) &&
@@ -39,7 +48,7 @@ void Backend::connect_to_cluster() {
     client_ = std::make_unique<Client>(config_path);
   } else if (config_.agent_socket.empty()) {
     throw Error(StatusCode::kInvalidArgument,
-                "--interface nbd or vhost needs agent_socket in the client configuration");
+                "--interface nbd, vhost or nvme needs agent_socket in the client configuration");
   }
   control_ = std::make_unique<api::ControlClient>(get_control_options());
   volumes_.emplace(*control_, config_, options_.volume_set);
@@ -58,9 +67,9 @@ void Backend::create_volume(VolumePlan& volume) {
   if (options_.interface != Interface::kNative && !volume.group->has_own_client) {
     const bool has_own_agent =
         volume.group->role == Role::kAggressor && !options_.aggressor_agent_socket.empty();
-    volumes_->attach_volume(
-        volume, has_own_agent ? options_.aggressor_agent_socket : config_.agent_socket,
-        options_.interface == Interface::kVhost ? agent::Protocol::kVhost : agent::Protocol::kNbd);
+    volumes_->attach_volume(volume,
+                            has_own_agent ? options_.aggressor_agent_socket : config_.agent_socket,
+                            get_protocol(options_.interface));
   }
 }
 
@@ -75,6 +84,8 @@ std::unique_ptr<Transport> Backend::create_transport(const std::vector<const Vol
   }
   if (options_.interface == Interface::kVhost)
     return std::make_unique<VhostTransport>(volumes, is_spinning);
+  if (options_.interface == Interface::kNvme)
+    return std::make_unique<NvmeTransport>(volumes, is_spinning);
   if (!client_) return std::make_unique<NbdTransport>(volumes, is_spinning);
   return std::make_unique<NativeTransport>(*client_, IoContextOptions{.is_spinning = is_spinning},
                                            volumes);

@@ -69,7 +69,7 @@ RunOptions get_run_options(const Arguments& arguments, const Scenario& scenario)
   if (!arguments.cpu_list.empty()) options.cpus = config::parse_cpu_list(arguments.cpu_list);
   if (is_native && !(options.aggressor_agent_socket.empty() && options.uris.empty())) {
     throw Error(StatusCode::kInvalidArgument,
-                "--uri or --aggressor-agent needs --interface nbd or vhost");
+                "--uri or --aggressor-agent needs --interface nbd, vhost or nvme");
   }
   if (!is_native && options.worker_client_count > 0) {
     throw Error(StatusCode::kInvalidArgument, "--clients needs --interface native");

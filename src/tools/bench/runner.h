@@ -14,8 +14,8 @@
 
 namespace keel::bench {
 
-enum class Interface : std::uint8_t { kNative, kNbd, kVhost };
-inline constexpr std::array<std::string_view, 3> kInterfaceNames{"native", "nbd", "vhost"};
+enum class Interface : std::uint8_t { kNative, kNbd, kVhost, kNvme };
+inline constexpr std::array<std::string_view, 4> kInterfaceNames{"native", "nbd", "vhost", "nvme"};
 
 struct RunOptions {
   Interface interface = Interface::kNative;

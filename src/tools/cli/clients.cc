@@ -40,6 +40,15 @@ agent::AgentClient connect_to_agent() {
   return agent::AgentClient{config.agent_socket, config};
 }
 
+agent::AttachmentInfo attach_with_progress(const std::string& name,
+                                           const agent::AttachOptions& options) {
+  const agent::AgentClient client = connect_to_agent();
+  agent::AttachmentInfo attachment;
+  call_with_progress("waiting for the agent to get the lease and open the stripes",
+                     [&] { attachment = client.attach_volume(name, options); });
+  return attachment;
+}
+
 bool poll_controllers(Duration timeout,
                       const std::function<Pending(api::ControlClient&)>& get_pending) {
   api::ControlClientOptions options = load_control_options();

@@ -18,6 +18,9 @@ void add_tenant_option(CLI::App& command);
 api::ControlClient connect_to_controllers();
 agent::AgentClient connect_to_agent();
 
+agent::AttachmentInfo attach_with_progress(const std::string& name,
+                                           const agent::AttachOptions& options);
+
 // What a command still waits for, or nothing if it is done.
 using Pending = std::optional<std::string>;
 

@@ -8,6 +8,10 @@ namespace CLI {
 class App;
 }  // namespace CLI
 
+namespace keel::agent {
+class AgentClient;
+}  // namespace keel::agent
+
 namespace keel::cli {
 
 // Runs the `keel` program. Returns 0, 1 if the command failed, or 2 if the arguments are invalid.
@@ -15,6 +19,7 @@ int run_command_line(int argument_count, char** arguments);
 
 // Each function adds subcommands whose callbacks do the work, and throw if they fail.
 void add_volume_commands(CLI::App& app);
+void add_mapping_commands(CLI::App& volume);
 void add_snapshot_commands(CLI::App& app);
 void add_cluster_commands(CLI::App& app);
 void add_setup_commands(CLI::App& cluster);
@@ -37,6 +42,7 @@ struct AttachFlags {
   bool is_over_tcp = false;
   bool prints_read_only_uri = false;
   bool is_vhost = false;
+  bool is_nvme = false;
   bool is_standby = false;
   bool allows_reconnect = false;
   bool allows_stale_memory = false;
@@ -48,6 +54,8 @@ void add_detach_flag(CLI::App& command, bool& is_forced);
 // Both also take VOLUME@SNAPSHOT.
 void attach_volume(const std::string& name, const AttachFlags& flags, Format format);
 void detach_volume(const std::string& name, bool is_forced, Format format);
+// Detaches by force, and removes this host's block device of the volume, whose I/O would wait.
+void detach_and_disconnect(const agent::AgentClient& client, const std::string& name);
 // Prints where the volume's requests spend their time.
 void explain_volume(const std::string& name, Format format);
 // Prints what the stripes with one surviving replica may lack, and salvages them if allowed.

@@ -7,6 +7,7 @@
 #include "tools/cli/arguments.h"
 #include "tools/cli/clients.h"
 #include "tools/cli/commands.h"
+#include "tools/cli/nvme_device.h"
 #include "tools/cli/output.h"
 
 namespace keel::cli {
@@ -262,9 +263,11 @@ void add_attach_command(CLI::App& group) {
   command
       .add_flag("--standby", flags->is_standby,
                 "For a live migration to this host: the lease follows the requests")
-      ->excludes("--force");
-  command.add_flag("--allow-reconnect", flags->allows_reconnect,
-                   "Let clients that were fenced, or disconnected by force, continue");
+      ->excludes("--force", "--nvme");
+  command
+      .add_flag("--allow-reconnect", flags->allows_reconnect,
+                "Let clients that were fenced, or disconnected by force, continue")
+      ->excludes("--nvme");
   command
       .add_flag("--allow-stale-memory", flags->allows_stale_memory,
                 "Until the detach, serve a migrated guest whose memory can lack the data of reads")
@@ -335,6 +338,24 @@ void add_delete_command(CLI::App& group) {
       .add_flag("--with-snapshots", *deletes_snapshots, "Delete its snapshots first");
 }
 
+agent::Protocol get_protocol(const AttachFlags& flags) {
+  if (flags.is_nvme) return agent::Protocol::kNvme;
+  return flags.is_vhost ? agent::Protocol::kVhost : agent::Protocol::kNbd;
+}
+
+void print_nvme_attachment(const agent::AttachmentInfo& attachment, Format format) {
+  const nvme::Address address = nvme::parse_uri(attachment.uri);
+  if (format == Format::kText)
+    return fmt::print("{}\n", fmt::join(make_connect_arguments(address), " "));
+  nlohmann::json json = attachment;
+  json["nvme"] = {{"transport", "tcp"},
+                  {"traddr", format_address(address.endpoint)},
+                  {"trsvcid", fmt::to_string(address.endpoint.port)},
+                  {"nqn", address.nqn},
+                  {"public_nqn", nvme::get_public_nqn(address.nqn)}};
+  print_json(json);
+}
+
 }  // namespace
 
 void add_attach_flags(CLI::App& command, AttachFlags& flags) {
@@ -347,20 +368,21 @@ void add_attach_flags(CLI::App& command, AttachFlags& flags) {
       .add_flag("--vhost", flags.is_vhost,
                 "Export it as a vhost-user-blk device instead, and print its socket")
       ->excludes("--tcp", "--read-only-uri");
+  command
+      .add_flag("--nvme", flags.is_nvme,
+                "Export it over NVMe/TCP instead, and print the arguments of `nvme connect`")
+      ->excludes("--tcp", "--read-only-uri", "--vhost");
 }
 
 void attach_volume(const std::string& name, const AttachFlags& flags, Format format) {
-  const agent::AgentClient client = connect_to_agent();
-  agent::AttachmentInfo attachment;
-  call_with_progress("waiting for the agent to get the lease and open the stripes", [&] {
-    attachment = client.attach_volume(
-        name, {.is_forced = flags.is_forced,
-               .protocol = flags.is_vhost ? agent::Protocol::kVhost : agent::Protocol::kNbd,
-               .is_standby = flags.is_standby,
-               .allows_reconnect = flags.allows_reconnect,
-               .allows_stale_memory = flags.allows_stale_memory});
-  });
-  if (flags.is_over_tcp) attachment = client.export_over_tcp(name);
+  agent::AttachmentInfo attachment =
+      attach_with_progress(name, {.is_forced = flags.is_forced,
+                                  .protocol = get_protocol(flags),
+                                  .is_standby = flags.is_standby,
+                                  .allows_reconnect = flags.allows_reconnect,
+                                  .allows_stale_memory = flags.allows_stale_memory});
+  if (flags.is_nvme) return print_nvme_attachment(attachment, format);
+  if (flags.is_over_tcp) attachment = connect_to_agent().export_over_tcp(name);
   if (format == Format::kJson) return print_json(attachment);
   fmt::print("{}\n", flags.prints_read_only_uri ? attachment.read_only_uri : attachment.uri);
 }
@@ -370,8 +392,11 @@ void add_detach_flag(CLI::App& command, bool& is_forced) {
 }
 
 void detach_volume(const std::string& name, bool is_forced, Format format) {
-  call_with_progress("waiting for the agent to close the export and release the lease",
-                     [&] { connect_to_agent().detach_volume(name, is_forced); });
+  call_with_progress("waiting for the agent to close the export and release the lease", [&] {
+    const agent::AgentClient client = connect_to_agent();
+    if (is_forced) return detach_and_disconnect(client, name);
+    client.detach_volume(name, /*force=*/false);
+  });
   if (format == Format::kJson) print_json({{"detached", name}});
 }
 
@@ -388,6 +413,7 @@ void add_volume_commands(CLI::App& app) {
   add_assignment_command(group, "unassign", "End the assignment of a volume to a host", false);
   add_attach_command(group);
   add_detach_command(group);
+  add_mapping_commands(group);
   add_volume_command(group, "show", "Print a volume's settings, health and placement",
                      [](const std::string& name, Format format) {
                        print_volume(connect_to_controllers().get_volume(name), format);

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <toml++/toml.h>
+#include <unistd.h>
 
 #include <limits>
 #include <nlohmann/json.hpp>
@@ -125,6 +126,8 @@ std::string format_agent_config(const Layout& layout, const Service& agent) {
                     {"core_capacity_iops", 1'000'000'000},
                     {"state_directory", "state"},
                     {"socket_directory", layout.get_socket_directory().string()}};
+  // The default port is privileged.
+  if (geteuid() != 0) table.insert("nvme_port", 4420);
   if (agent.polling_cpus.empty()) {
     table.insert("core_count", layout.agent_core_count);
   } else {

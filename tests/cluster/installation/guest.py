@@ -11,7 +11,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from harness import KEEL_BINARY, TIMEOUT_SECONDS, run_command
+from harness import KEEL_BINARY, run_command
 
 REPOSITORY = Path(__file__).parents[3]
 PACKAGE_DIRECTORY = REPOSITORY / "build-package"
@@ -27,7 +27,7 @@ CLUSTER_CPU_ARGUMENTS = ("-icount", "shift=1", "-smp", "1",
                          "-cpu", "qemu64,+ssse3,+sse4.1,+sse4.2,+aes,+pclmulqdq")
 # With zstd, the initial RAM disk takes less time to create and to unpack.
 TOOL_PACKAGES = ("dbus, e2fsprogs, etcd-server, linux-image-cloud-amd64, man-db, nbd-client, "
-                 "qemu-guest-agent, qemu-utils, systemd-sysv, udev, zstd")
+                 "nvme-cli, postgresql, qemu-guest-agent, qemu-utils, systemd-sysv, udev, zstd")
 # These shorten an emulated run: see journal/installation.md. With random addresses, QEMU translates
 # the libraries again for each process. Any other clock than the TSC is an emulated device.
 # The kernel's check of its timer panics if the host withholds the CPU at that moment.
@@ -119,20 +119,19 @@ def start_qemu(command, sockets):
 
 
 @contextlib.contextmanager
-def run_guest(root_socket_path, image_paths, console_path):
-    """Boots from the NBD export at `root_socket_path`. The images are /dev/vdb and so on."""
+def run_guest(root_options, image_paths, console_path):
+    """Boots from the -blockdev with `root_options`. The images are /dev/vdb and so on."""
     host_socket, qemu_socket = socket.socketpair()
     command = [
         "qemu-system-x86_64", "-accel", ACCELERATOR, *CLUSTER_CPU_ARGUMENTS, "-m", "2G",
         "-nodefaults", "-display", "none", "-no-reboot",
         "-kernel", IMAGE_DIRECTORY / "vmlinuz", "-initrd", IMAGE_DIRECTORY / "initrd.img",
         "-append", f"{KERNEL_ARGUMENTS} systemd.mask=etcd.service "
-                   "systemd.mask=e2scrub_reap.service",
+                   "systemd.mask=e2scrub_reap.service systemd.mask=postgresql@15-main.service",
         "-serial", f"file:{console_path}",
         "-chardev", f"socket,id=agent,fd={qemu_socket.fileno()}", "-device", "virtio-serial",
         "-device", "virtserialport,chardev=agent,name=org.qemu.guest_agent.0",
-        "-blockdev", f"driver=nbd,node-name=root,server.type=unix,server.path={root_socket_path},"
-                     "reconnect-delay=600,discard=unmap",
+        "-blockdev", f"node-name=root,{root_options}",
         "-device", "virtio-blk,drive=root,physical_block_size=4096"]
     for index, path in enumerate(image_paths):
         command += ["-blockdev",
@@ -144,6 +143,6 @@ def run_guest(root_socket_path, image_paths, console_path):
             guest.run_script("systemctl is-system-running --wait")
             yield guest
             guest.start_script("sleep 1; systemctl poweroff")
-            assert qemu.wait(TIMEOUT_SECONDS) == 0
+            assert qemu.wait() == 0
         finally:
             qemu.kill()

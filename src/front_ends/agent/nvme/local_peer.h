@@ -1,0 +1,15 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+
+#include "common/reactor/file_descriptor.h"
+
+namespace keel::agent {
+
+// Returns the user that owns the other end of a TCP connection, if that end is open and in this
+// network namespace. The kernel's own sockets belong to root. See sock_diag(7). Throws Error.
+std::optional<uid_t> find_peer_user(const reactor::FileDescriptor& connection);
+
+}  // namespace keel::agent

@@ -1,0 +1,1 @@
+keel_add_fuzzer(nvme keel_nvme)
