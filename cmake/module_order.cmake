@@ -2,8 +2,8 @@
 # one of the modules that it must not know.
 set(modules
     common/base common/model common/io common/logging common/config common/reactor common/xdp
-    data_plane/qos data_plane/wire data_plane/store data_plane/transport data_plane/replication
-    data_plane/shard data_plane/client data_plane/media
+    data_plane/qos data_plane/wire data_plane/store data_plane/rpc data_plane/transport
+    data_plane/replication data_plane/shard data_plane/client data_plane/media
     control_plane/security control_plane/http control_plane/api control_plane/metrics
     control_plane/leases control_plane/controller
     node

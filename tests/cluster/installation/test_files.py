@@ -120,9 +120,9 @@ def test_package_has_the_version_of_the_program():
 
 
 def test_build_dependencies_are_those_of_the_scripts():
-    installed = re.findall(r"^build (.+-dev)$", (REPOSITORY / "scripts/packages.txt").read_text(),
+    installed = re.findall(r"^build (\S+-dev)\b", (REPOSITORY / "scripts/packages.txt").read_text(),
                            re.M)
-    declared = re.findall(r"^ +(\S+-dev),?$", (REPOSITORY / "debian/control").read_text(), re.M)
+    declared = re.findall(r"^ +(\S+-dev)\b", (REPOSITORY / "debian/control").read_text(), re.M)
     assert set(declared) == set(installed) - {"libgmock-dev", "libgtest-dev"}
 
 

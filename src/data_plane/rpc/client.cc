@@ -1,0 +1,32 @@
+#include "data_plane/rpc/client.h"
+
+#include "data_plane/rpc/client_connection.h"
+
+namespace keel::rpc {
+
+Client::Client(qos::CoreScheduler& scheduler, BufferPool& buffers, io::Network& network,
+               const Options& options)
+    : Multiplexer(scheduler, buffers, std::make_unique<StreamPort>(scheduler.get_timers(), network),
+                  options.seed, options.offer),
+      network_(network),
+      random_(key_exchange_.draw_number()) {}
+
+Path Client::get_udp_path(const Endpoint& server) {
+  io::PacketPort*& port = udp_ports_[server.is_ipv4() ? 1 : 0];
+  if (port == nullptr) {
+    if (auto opened = network_.open_packet_port(
+            server.is_ipv4() ? kAnyIpv4Endpoint : kAnyIpv6Endpoint, io::Fragmentation::kForbidden))
+      port = &add_port(std::move(opened));
+  }
+  return {port, server};
+}
+
+void Client::on_packet(const PacketHeader& header, Bytes packet, const Path& source) {
+  if (auto* const connection = find_connection(header.connection_id)) {
+    static_cast<ClientConnection*>(connection)->handle_packet(header, packet, source);
+  } else {
+    ++statistics_.unknown_connection_packet_count;
+  }
+}
+
+}  // namespace keel::rpc

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <array>
+
+#include "common/base/backoff.h"
+#include "data_plane/rpc/multiplexer.h"
+
+namespace keel::rpc {
+
+// The outgoing side of one core: a holder's, or that of a shard that pulls from others. It must
+// outlive its ClientConnections.
+class Client final : public Multiplexer {
+ public:
+  struct Options {
+    Seed seed{};
+    Offer offer;
+  };
+
+  // `scheduler`, `buffers` and `network` must outlive the client.
+  Client(qos::CoreScheduler& scheduler, BufferPool& buffers, io::Network& network,
+         const Options& options);
+
+ private:
+  friend class ClientConnection;
+
+  // The port is null if none can be opened.
+  Path get_udp_path(const Endpoint& server);
+  void on_packet(const PacketHeader& header, Bytes packet, const Path& source) override;
+
+  io::Network& network_;
+  RandomEngine random_;
+  std::array<io::PacketPort*, 2> udp_ports_{};  // For IPv6 and IPv4.
+};
+
+}  // namespace keel::rpc

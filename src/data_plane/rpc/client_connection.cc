@@ -1,0 +1,400 @@
+#include "data_plane/rpc/client_connection.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "common/base/assert.h"
+
+namespace keel::rpc {
+namespace {
+
+constexpr Duration kHelloTimeout = 10ms;
+// After this silence, hellos and probes also try TCP. All the clients of a paused shard do so at
+// once, so it must exceed the usual pauses.
+constexpr Duration kTcpDelay = 100ms;
+// The search for a larger MTU, or for a way back to UDP, backs off to this many sweeps.
+constexpr std::uint32_t kDiscoverySweepCountMax = 64;
+constexpr std::uint8_t kBackoffCountMax = 16;
+
+std::size_t get_index(Urgency urgency) { return static_cast<std::size_t>(urgency); }
+
+std::uint32_t get_timestamp_us(TimePoint time) { return time.time_since_epoch() / 1us; }
+
+Duration apply_backoff(Duration timeout, unsigned count) {
+  return std::min(timeout * (1 << count), std::max(timeout, kSweepInterval));
+}
+
+void increment_backoff(std::uint8_t& count) { count += count < kBackoffCountMax ? 1 : 0; }
+
+}  // namespace
+
+ClientConnection::ClientConnection(Client& client, const Endpoint& server,
+                                   ConnectionObserver& observer)
+    : Connection(client, Role::kClient),
+      client_(client),
+      observer_(observer),
+      late_since_(get_time()),
+      server_(server),
+      reconnect_backoff_(kHelloTimeout, kSweepInterval) {
+  start_handshake({});
+}
+
+ClientConnection::~ClientConnection() {
+  if (is_established_) send_control_packet(PacketType::kClose, path_);
+}
+
+MessageId ClientConnection::send_request(HeadParts head, const Buffer& data,
+                                         const SendOptions& options) {
+  KEEL_ASSERT(is_established_);
+  const std::size_t index = get_index(options.urgency);
+  ++unanswered_counts_[index];
+  backoff_counts_[index] = 0;
+  if (timeout_count_ == 0)
+    set_deadline(std::min(deadline_, get_time() + options.slack + get_timeout(options.urgency)));
+  return send_message(head, data, options);
+}
+
+void ClientConnection::reset() {
+  if (!is_established_) return;
+  is_reset_due_ = true;
+  client_.get_timers().schedule(timer_, get_time());
+}
+
+void ClientConnection::handle_packet(const PacketHeader& header, Bytes packet, const Path& source) {
+  if (is_reset_due_) return;
+  const Bytes body = packet.subspan(sizeof(header));
+  if (header.type == PacketType::kRefusal) return handle_refusal(body);
+  if (header.type == PacketType::kWelcome) return handle_welcome(packet, source);
+  if (!is_established_) {
+    ++client_.statistics_.unknown_connection_packet_count;
+    return;
+  }
+  if (header.type == PacketType::kUnknownConnection) return handle_unknown_connection(body);
+  const ReceiveResult result = receive_packet(header, packet, source);
+  if (result == ReceiveResult::kViolation) return disconnect();
+  if (result != ReceiveResult::kAccepted) return;
+  if (header.type == PacketType::kClose) return disconnect();
+  restart_timer();
+}
+
+void ClientConnection::on_arrival(const Arrival& arrival) {
+  const PacketHeader& header = arrival.header;
+  const TimePoint now = get_time();
+  const bool is_probe_answer = header.type == PacketType::kProbeAnswer;
+  if ((header.flags & kFlagTimestamp) != 0) {
+    // A clock that has stood still can make it negative.
+    const auto sample_us = static_cast<std::int32_t>(get_timestamp_us(now) - header.timestamp_us);
+    if (sample_us >= 0) {
+      window_.record_round_trip(std::max(sample_us, 1) * 1us, now);
+      if (is_probe_answer && header.packet_bytes >= kBasePacketBytes)
+        answered_probe_time_ = std::max(answered_probe_time_, now - sample_us * 1us + 1us);
+    }
+  }
+  const std::uint32_t lost_count = arrival.ack.lost_packet_count + arrival.missing_packet_count;
+  window_.record_packets(arrival.ack.acknowledged_packet_count + 1, lost_count);
+  if ((header.flags & kFlagWindowFull) != 0 || sender_.is_window_full())
+    window_.record_full_window();
+  if (arrival.is_newest) credit_bytes_ = header.window_kib * 1024U;
+  sender_.set_window_bytes(std::min(window_.get_bytes(), credit_bytes_));
+
+  update_path(arrival);
+  learn_timeout(/*has_loss=*/lost_count > 0 || has_missing_packets());
+  receive_time_ = now;
+  timeout_count_ = 0;
+  awaits_probe_answer_ = is_last_probe_refused_ = was_probe_refused_ = false;
+  set_late(mtu_.is_blocked());
+}
+
+void ClientConnection::on_message(const Message& message) {
+  if (is_reset_due_) return;
+  const std::size_t index = get_index(message.urgency);
+  if (unanswered_counts_[index] == 0) {
+    ++client_.statistics_.protocol_violation_count;
+    return reset();
+  }
+  --unanswered_counts_[index];
+  backoff_counts_[index] = 0;
+  observer_.on_reply(message);
+}
+
+void ClientConnection::complete_header(PacketHeader& header) {
+  header.timestamp_us = get_timestamp_us(get_time());
+  header.window_kib = std::min(window_.get_bytes(), credit_bytes_) / 1024;
+  header.path_packet_bytes = packet_bytes_;
+  if ((header.flags & kFlagWindowFull) != 0) window_.record_full_window();
+}
+
+void ClientConnection::on_sweep() {
+  if (!is_established_ || timeout_count_ > 0) return;
+  // A connection that the server ends at once, for example for lack of a proof, keeps backing off.
+  if (get_time() >= hello_time_ + kSweepInterval) reconnect_backoff_.reset();
+  // The server keeps the last replies until it hears of their arrival.
+  if (has_unacknowledged_input() && get_time() >= receive_time_ + kSweepInterval) request_ack();
+  if (get_time() >= receive_time_ + kKeepaliveInterval) request_probe();
+  sweep_count_ = uses_tcp() || mtu_.needs_probes() ? sweep_count_ + 1 : 0;
+  if (std::has_single_bit(sweep_count_) ||
+      (sweep_count_ > 0 && sweep_count_ % kDiscoverySweepCountMax == 0)) {
+    discover_mtu();
+  }
+}
+
+// The handshake.
+
+void ClientConnection::start_handshake(Duration delay) {
+  hello_ = client_.key_exchange_.make_greeting(get_id());
+  timeout_count_ = 0;
+  timer_.cancel();
+  set_deadline(get_time() + delay);
+}
+
+void ClientConnection::send_hello() {
+  const auto send_on = [&](const Path& path) {
+    client_.send_handshake_packet(path, PacketType::kHello, 0, get_object_bytes(hello_),
+                                  kHelloBytes);
+  };
+  // The first one gives the round trip, which is too long rather than too short after a loss.
+  if (timeout_count_ == 0) hello_time_ = get_time();
+  const Path udp_path = client_.get_udp_path(server_);
+  if (udp_path.port != nullptr) send_on(udp_path);
+  if (udp_path.port == nullptr || get_time() >= hello_time_ + kTcpDelay)
+    send_on({&client_.stream_port_, server_});
+  const Duration timeout = apply_backoff(kHelloTimeout, timeout_count_);
+  increment_backoff(timeout_count_);
+  set_deadline(get_time() + timeout / 2 + draw_duration(client_.random_, timeout / 2));
+}
+
+void ClientConnection::handle_refusal(Bytes body) {
+  Refusal refusal;
+  if (!take_object(body, refusal) || refusal.nonce != hello_.nonce) {
+    ++client_.statistics_.forged_packet_count;
+    return;
+  }
+  if (is_established_ || timeout_count_ == 0) {
+    ++client_.statistics_.replayed_packet_count;
+    return;
+  }
+  // The nonce stays, so a forged refusal does not invalidate a welcome that follows it.
+  timeout_count_ = 0;
+  set_deadline(get_time() +
+               std::min<std::uint64_t>(refusal.retry_delay_us, kSweepInterval / 1us) * 1us);
+  if (negotiate_offers(hello_.offer, refusal.offer)) {
+    ++client_.statistics_.busy_handshake_count;
+  } else {
+    ++client_.statistics_.incompatible_handshake_count;
+    observer_.on_incompatible_server(refusal.offer);
+  }
+}
+
+void ClientConnection::handle_welcome(Bytes packet, const Path& source) {
+  Statistics& statistics = client_.statistics_;
+  Greeting welcome;
+  if (Bytes body = packet.subspan(sizeof(PacketHeader));
+      !take_object(body, welcome) || body.size() != sizeof(Tag)) {
+    ++statistics.forged_packet_count;
+    return;
+  }
+  if (is_established_) {
+    ++(get_key().verify_tag(packet, Role::kServer, 0) ? statistics.replayed_packet_count
+                                                      : statistics.forged_packet_count);
+    return;
+  }
+  const auto session = client_.key_exchange_.derive_session(Role::kClient, hello_, welcome);
+  if (!session || !PacketKey{session->secret}.verify_tag(packet, Role::kServer, 0)) {
+    ++statistics.forged_packet_count;
+    return;
+  }
+  ++statistics.handshake_count;
+  binding_ = session->binding;
+  agreement_ = session->agreement;
+  start_session(session->secret, welcome.connection_id, {source.port, server_});
+  is_established_ = true;
+  late_since_ = kNever;
+  receive_time_ = get_time();
+  timeout_count_ = 0;
+  window_ = {};
+  window_.record_round_trip(std::max<Duration>(get_time() - hello_time_, 1us), get_time());
+  credit_bytes_ = CongestionWindow::kInitialBytes;
+  sender_.set_window_bytes(credit_bytes_);
+  const Path udp_path = client_.get_udp_path(server_);
+  mtu_ = {udp_path.port == nullptr ? 0 : udp_path.port->get_packet_bytes_max(server_),
+          io::get_payload_bytes_max(1500, server_)};
+  sweep_count_ = 0;
+  if (uses_tcp()) packet_bytes_ = io::PacketPort::kPacketBytesMax;
+  discover_mtu();
+  restart_timer();
+  observer_.on_established();
+}
+
+// Nothing authenticates this packet. So it takes effect only if it answers two probes in a row, and
+// the server has been silent for kTcpDelay.
+void ClientConnection::handle_unknown_connection(Bytes body) {
+  Tag tag;
+  if (!take_object(body, tag) || (tag != probe_tags_[0] && tag != probe_tags_[1])) {
+    ++client_.statistics_.forged_packet_count;
+    return;
+  }
+  if (timeout_count_ == 0 || std::exchange(is_last_probe_refused_, true)) return;
+  if (get_time() >= silence_start_ + kTcpDelay) set_deadline(get_time() + get_timeout());
+}
+
+void ClientConnection::disconnect() {
+  end_session();
+  is_established_ = is_reset_due_ = false;
+  awaits_probe_answer_ = is_last_probe_refused_ = was_probe_refused_ = false;
+  unanswered_counts_ = {};
+  backoff_counts_ = {};
+  late_since_ = std::min(late_since_, get_time());
+  start_handshake(reconnect_backoff_.draw_delay(client_.random_));
+  observer_.on_disconnect();
+}
+
+// The path.
+
+void ClientConnection::update_path(const Arrival& arrival) {
+  using enum PathMtu::Direction;
+  const std::size_t packet_bytes = arrival.header.packet_bytes;
+  const bool is_probe_answer = arrival.header.type == PacketType::kProbeAnswer;
+  if (client_.is_stream(arrival.source)) {
+    if (uses_tcp() || !is_probe_answer || (timeout_count_ == 0 && !mtu_.is_blocked())) return;
+    mtu_.reset();
+    mtu_.record_probe_answer(kBasePacketBytes);
+    path_.port = arrival.source.port;
+    packet_bytes_ = io::PacketPort::kPacketBytesMax;
+    return request_ack();  // It moves the server to the new path.
+  }
+  if (is_probe_answer) mtu_.record_probe_answer(packet_bytes);
+  if (uses_tcp()) {
+    if (!is_probe_answer || packet_bytes < kBasePacketBytes) return;
+    path_.port = arrival.source.port;
+    request_ack();
+  } else {
+    const bool is_suspect = (arrival.ack.lost_packet_count > 0 && mtu_.record_loss(kToServer)) ||
+                            (arrival.missing_packet_count > 0 && mtu_.record_loss(kToClient));
+    mtu_.record_delivery(kToServer, arrival.ack.largest_packet_bytes);
+    mtu_.record_delivery(kToClient, packet_bytes);
+    if (is_suspect) {
+      packet_bytes_ = mtu_.get_packet_bytes();
+      discover_mtu();
+    }
+  }
+  packet_bytes_ = mtu_.get_packet_bytes();
+}
+
+void ClientConnection::discover_mtu() {
+  const Path udp_path = client_.get_udp_path(server_);
+  if (udp_path.port == nullptr) return;
+  // An answer to a later probe makes the client give up the earlier ones, so the largest goes
+  // first.
+  for (const std::size_t packet_bytes : mtu_.get_probe_sizes()) {
+    if (packet_bytes >= mtu_.get_packet_bytes()) send_probe(udp_path, packet_bytes);
+  }
+  if (mtu_.is_blocked()) send_probe({&client_.stream_port_, server_}, kBasePacketBytes);
+}
+
+void ClientConnection::send_probe(const Path& path, std::size_t packet_bytes) {
+  ++client_.statistics_.probe_count;
+  probe_tags_[client_.is_stream(path) ? 1 : 0] =
+      send_control_packet(PacketType::kProbe, path, packet_bytes);
+}
+
+void ClientConnection::probe_server(std::size_t packet_bytes) {
+  send_probe(path_, packet_bytes);
+  if (timeout_count_ == 0 || get_time() < silence_start_ + kTcpDelay) return;
+  const Path other_path =
+      uses_tcp() ? client_.get_udp_path(server_) : Path{&client_.stream_port_, server_};
+  if (other_path.port != nullptr) send_probe(other_path, packet_bytes);
+}
+
+void ClientConnection::request_probe() {
+  if (!is_established_ || get_time() < probe_time_ + get_timeout() / 2) return;
+  probe_time_ = get_time();
+  probe_server(kBasePacketBytes);
+  awaits_probe_answer_ = true;
+  if (timeout_count_ == 0) set_deadline(std::min(deadline_, get_time() + get_timeout()));
+}
+
+// The timer.
+
+Duration ClientConnection::get_timeout(Urgency urgency) const {
+  const Duration round_trip = is_established_ ? window_.get_base_round_trip() : Duration{};
+  return std::max(timeouts_[get_index(urgency)], round_trip + round_trip / 4 + kTimeoutMin);
+}
+
+// Tracks a quantile: the timeout rises by 1/4 after each false alarm, and falls by 1/128 otherwise,
+// which balances when 3% of the waits exceed it. So probes add a bounded load on any network, and a
+// stall of any length counts once.
+void ClientConnection::learn_timeout(bool has_loss) {
+  const bool is_prompt = unanswered_counts_[get_index(Urgency::kPrompt)] > 0;
+  const Urgency urgency = is_prompt ? Urgency::kPrompt : Urgency::kBulk;
+  const std::size_t index = get_index(urgency);
+  if (has_loss) {
+    backoff_counts_ = {};
+  } else if (timeout_count_ == 0) {
+    timeouts_[index] -= timeouts_[index] / 128;
+  } else if (unanswered_counts_[index] > 0) {
+    if (backoff_counts_[index] == 0)
+      timeouts_[index] = std::min(get_timeout(urgency) * 5 / 4, kSweepInterval);
+    increment_backoff(backoff_counts_[index]);
+  }
+}
+
+void ClientConnection::restart_timer() {
+  if (is_reset_due_) return;
+  TimePoint deadline = awaits_probe_answer_ ? get_time() + get_timeout() : kNever;
+  for (const Urgency urgency : {Urgency::kBulk, Urgency::kPrompt}) {
+    const std::size_t index = get_index(urgency);
+    if (unanswered_counts_[index] == 0) continue;
+    deadline = std::min(deadline,
+                        get_time() + apply_backoff(get_timeout(urgency), backoff_counts_[index]));
+  }
+  if (deadline == kNever) timer_.cancel();
+  set_deadline(deadline);
+}
+
+void ClientConnection::set_deadline(TimePoint deadline) {
+  deadline_ = deadline;
+  has_deferred_timeout_ = false;
+  client_.get_timers().schedule(timer_, deadline);
+}
+
+void ClientConnection::handle_timeout() {
+  const TimePoint now = get_time();
+  if (is_reset_due_) {
+    send_control_packet(PacketType::kClose, path_);
+    return disconnect();
+  }
+  if (now < deadline_) return client_.get_timers().schedule(timer_, deadline_);
+  if (!is_established_) return send_hello();
+  // If this core was the one that stalled, the answer is waiting in its socket.
+  if (!has_deferred_timeout_ && client_.has_unread_input()) {
+    set_deadline(now + qos::CoreScheduler::kStepCost);
+    has_deferred_timeout_ = true;
+    return;
+  }
+
+  const bool is_first = timeout_count_ == 0;
+  if (is_first) silence_start_ = now;
+  if (is_last_probe_refused_ && was_probe_refused_ && now >= silence_start_ + kTcpDelay)
+    return disconnect();
+  if (now >= silence_start_ + kIdleTimeout) {
+    ++client_.statistics_.expired_connection_count;
+    return disconnect();
+  }
+  was_probe_refused_ = std::exchange(is_last_probe_refused_, false);
+  probe_server(is_first ? 0 : kBasePacketBytes);
+  set_deadline(now + apply_backoff(get_timeout(), timeout_count_));
+  increment_backoff(timeout_count_);
+  constexpr std::size_t kPromptIndex = static_cast<std::size_t>(Urgency::kPrompt);
+  if (std::exchange(awaits_probe_answer_, true) ||
+      (unanswered_counts_[kPromptIndex] > 0 && backoff_counts_[kPromptIndex] == 0)) {
+    set_late(true);
+  }
+}
+
+void ClientConnection::set_late(bool is_now_late) {
+  if (is_now_late == is_late()) return;
+  late_since_ = is_now_late ? get_time() : kNever;
+  observer_.on_lateness_change();
+}
+
+}  // namespace keel::rpc

@@ -1,0 +1,125 @@
+#pragma once
+
+#include <array>
+
+#include "data_plane/rpc/client.h"
+#include "data_plane/rpc/congestion_window.h"
+#include "data_plane/rpc/connection.h"
+#include "data_plane/rpc/path_mtu.h"
+
+namespace keel::rpc {
+
+// A callback may call any connection, but may not destroy its own.
+class ConnectionObserver {
+ public:
+  virtual ~ConnectionObserver() = default;
+
+  virtual void on_established() = 0;
+  // Called at most once for each request.
+  virtual void on_reply(const Message& reply) = 0;
+  // The connection was established, and now reconnects. Each unanswered request may or may not have
+  // reached its handler, and none will be answered. Earlier MessageIds are void.
+  virtual void on_disconnect() = 0;
+  // The result of is_late() has changed, for another reason than the two events above.
+  virtual void on_lateness_change() {}
+  // The server shares no version or level with the client, which keeps trying.
+  virtual void on_incompatible_server(const Offer& /*offer*/) {}
+};
+
+// The client's end of a connection, which drives the protocol: it has the only timer, and decides
+// the window, the packet size and the path of both directions. It connects by itself.
+class ClientConnection final : public Connection {
+ public:
+  // The time that a prompt reply may take beyond the round trip, before a probe asks for it.
+  static constexpr Duration kTimeoutMin = 250us;
+
+  ClientConnection(Client& client, const Endpoint& server, ConnectionObserver& observer);
+  ~ClientConnection() override;
+
+  bool is_established() const { return is_established_; }
+  // These three functions require is_established(). `data` must not change afterwards.
+  const Binding& get_binding() const { return binding_; }
+  const Agreement& get_agreement() const { return agreement_; }
+  MessageId send_request(HeadParts head, const Buffer& data, const SendOptions& options);
+  // Disconnects once the present job or timer has returned, for example after a wrong proof.
+  void reset();
+
+  // Whether the server owes a packet that has taken longer than 97% of them do, or is not
+  // connected. A request that waits in the server is no such debt, once a probe has found it there.
+  bool is_late() const { return late_since_ != kNever; }
+  TimePoint get_late_since() const { return late_since_; }
+  // Returns the silence after which a prompt request makes the server late.
+  Duration get_timeout() const { return get_timeout(Urgency::kPrompt); }
+  const CongestionWindow& get_window() const { return window_; }
+
+  // Sends a probe that is as large as data needs, unless one has just been sent.
+  void request_probe();
+  // Returns when the latest such probe that the server has answered was sent.
+  TimePoint get_answered_probe_time() const { return answered_probe_time_; }
+
+ private:
+  friend class Client;
+
+  void handle_packet(const PacketHeader& header, Bytes packet, const Path& source);
+  void on_message(const Message& message) override;
+  void on_arrival(const Arrival& arrival) override;
+  void complete_header(PacketHeader& header) override;
+  void on_sweep() override;
+
+  void start_handshake(Duration delay);
+  void send_hello();
+  void handle_refusal(Bytes body);
+  void handle_welcome(Bytes packet, const Path& source);
+  void handle_unknown_connection(Bytes body);
+  void disconnect();
+
+  void update_path(const Arrival& arrival);
+  void discover_mtu();
+  // Probes the present path, and after a long silence the other one too.
+  void probe_server(std::size_t packet_bytes);
+  void send_probe(const Path& path, std::size_t packet_bytes);
+
+  Duration get_timeout(Urgency urgency) const;
+  void learn_timeout(bool has_loss);
+  void restart_timer();
+  void set_deadline(TimePoint deadline);
+  void handle_timeout();
+  void set_late(bool is_now_late);
+
+  Client& client_;
+  ConnectionObserver& observer_;
+  // By Urgency: the unanswered requests, and the silence that about 3% of the waits exceed.
+  std::array<std::uint32_t, 2> unanswered_counts_{};
+  std::array<Duration, 2> timeouts_{};
+  TimePoint deadline_ = kNever;  // timer_ may be scheduled earlier.
+  TimePoint late_since_;
+  TimePoint receive_time_;
+  std::uint32_t credit_bytes_ = CongestionWindow::kInitialBytes;
+  std::uint8_t timeout_count_ = 0;  // Since the last packet.
+  // By Urgency: the probes that have found nothing missing since the last request or reply.
+  std::array<std::uint8_t, 2> backoff_counts_{};
+  bool is_established_ = false;
+  bool awaits_probe_answer_ = false;
+  bool has_deferred_timeout_ = false;
+  // kUnknownConnection has answered the last timeout's probe, and that of the timeout before it.
+  bool is_last_probe_refused_ = false;
+  bool was_probe_refused_ = false;
+  bool is_reset_due_ = false;
+  PathMtu mtu_{kBasePacketBytes, kBasePacketBytes};
+  CongestionWindow window_;
+  Timer timer_{[this] { handle_timeout(); }};
+
+  const Endpoint server_;
+  TimePoint silence_start_;  // The first timeout since the last packet.
+  TimePoint probe_time_;     // Of the last one that request_probe would have sent.
+  TimePoint answered_probe_time_;
+  std::array<Tag, 2> probe_tags_{};  // Of the last probe over UDP, and over TCP.
+  std::uint32_t sweep_count_ = 0;    // Since the path was last found to be the best possible.
+  Backoff reconnect_backoff_;
+  Greeting hello_;
+  TimePoint hello_time_;
+  Binding binding_;
+  Agreement agreement_;
+};
+
+}  // namespace keel::rpc

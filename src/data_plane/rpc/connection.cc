@@ -1,0 +1,211 @@
+#include "data_plane/rpc/connection.h"
+
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+
+namespace keel::rpc {
+namespace {
+
+// A packet that would add a further gap is dropped, and thus repeated.
+constexpr std::size_t kPacketRangeCountMax = 1024;
+// Bulk messages stop waiting for their slack once they fill one GSO segment list.
+constexpr std::size_t kBatchBytes = 60 << 10;
+
+}  // namespace
+
+Connection::Connection(Multiplexer& multiplexer, Role role)
+    : multiplexer_(multiplexer),
+      sender_(multiplexer.sender_pools_),
+      role_(role),
+      id_(multiplexer.add_connection(*this)),
+      receiver_(multiplexer.receiver_pools_),
+      slack_timer_([this] {
+        waits_for_slack_ = false;
+        schedule_output();
+      }) {}
+
+Connection::~Connection() { multiplexer_.remove_connection(id_); }
+
+void Connection::start_session(const PacketKey::Secret& secret, std::uint32_t peer_id,
+                               const Path& path) {
+  key_.set_secret(secret);
+  peer_id_ = peer_id;
+  path_ = path;
+  packet_bytes_ = kBasePacketBytes;
+  next_packet_number_ = kFirstNumber;
+  received_packets_ = NumberSet{kFirstNumber};
+}
+
+void Connection::end_session() {
+  unlink();
+  sender_.clear();
+  receiver_.clear();
+  slack_timer_.cancel();
+  is_ack_due_ = has_unacknowledged_input_ = waits_for_slack_ = false;
+  multiplexer_.remove_connection(id_);
+  id_ = multiplexer_.add_connection(*this);
+}
+
+Connection::ReceiveResult Connection::receive_packet(const PacketHeader& header, Bytes packet,
+                                                     const Path& source) {
+  Statistics& statistics = multiplexer_.statistics_;
+  sender_.prefetch_oldest_fragment();
+  const std::uint64_t number = expand_number(header.number, received_packets_.get_end());
+  const Role peer_role = role_ == Role::kClient ? Role::kServer : Role::kClient;
+  if (packet.size() < sizeof(header) + sizeof(Tag) || !key_.verify_tag(packet, peer_role, number)) {
+    ++statistics.forged_packet_count;
+    return ReceiveResult::kForged;
+  }
+  if (received_packets_.contains(number)) {
+    ++statistics.replayed_packet_count;
+    return ReceiveResult::kReplayed;
+  }
+
+  Arrival arrival{header, source, /*is_newest=*/number >= received_packets_.get_end()};
+  Bytes body = packet.subspan(sizeof(header), packet.size() - sizeof(header) - sizeof(Tag));
+  const std::uint64_t tracked_from = expand_number(header.tracked_from, number);
+  if (tracked_from > number || !read_acknowledgment(header, body, arrival.ack)) {
+    ++statistics.protocol_violation_count;
+    return ReceiveResult::kViolation;
+  }
+  statistics.lost_packet_count += arrival.ack.lost_packet_count;
+  received_packets_.insert(0, tracked_from);
+  if (number > received_packets_.get_end()) {
+    is_ack_due_ = true;
+    if (received_packets_.get_ranges().size() >= kPacketRangeCountMax) {
+      schedule_output();
+      return ReceiveResult::kAccepted;
+    }
+    arrival.missing_packet_count = number - received_packets_.get_end();
+  }
+  received_packets_.insert(number, number + 1);
+  is_ack_due_ |= (header.flags & kFlagAckRequested) != 0;
+  const bool has_fragments = header.type == PacketType::kData && !body.empty();
+  has_unacknowledged_input_ |= has_fragments;
+
+  on_arrival(arrival);
+  if (has_fragments && !receiver_.receive_fragments(body, *this)) {
+    ++statistics.protocol_violation_count;
+    return ReceiveResult::kViolation;
+  }
+  schedule_output();
+  return ReceiveResult::kAccepted;
+}
+
+bool Connection::read_acknowledgment(const PacketHeader& header, Bytes& body,
+                                     MessageSender::AckResult& ack) {
+  const std::uint64_t received_below = expand_number(header.received_below, next_packet_number_);
+  std::uint64_t end = received_below;
+  boost::container::static_vector<NumberSet::Range, kAckRangeCountMax> ranges;
+  if ((header.flags & kFlagAckRanges) != 0) {
+    std::uint32_t range_count = 0;
+    if (!take_object(body, range_count) || range_count > kAckRangeCountMax) return false;
+    for (AckRange range; ranges.size() < range_count; end = ranges.back().end) {
+      if (!take_object(body, range)) return false;
+      ranges.push_back({expand_number(range.begin, end), expand_number(range.end, end)});
+      if (ranges.back().begin <= end || ranges.back().end <= ranges.back().begin) return false;
+    }
+  }
+  if (end > next_packet_number_) return false;
+  ack = sender_.record_acknowledgment(received_below, {ranges.data(), ranges.size()});
+  return true;
+}
+
+MessageId Connection::send_message(HeadParts head, const Buffer& data, const SendOptions& options) {
+  const bool is_first_unsent = sender_.get_unsent_bulk_bytes() == 0;
+  const MessageId id = sender_.add_message(head, data, options);
+  if (options.urgency == Urgency::kBulk) {
+    waits_for_slack_ = (is_first_unsent || waits_for_slack_) && options.slack > Duration{} &&
+                       sender_.get_unsent_bulk_bytes() < kBatchBytes;
+    if (waits_for_slack_) {
+      multiplexer_.get_timers().schedule(slack_timer_, get_time() + options.slack);
+    } else {
+      slack_timer_.cancel();
+    }
+  }
+  schedule_output();
+  return id;
+}
+
+void Connection::request_ack() {
+  is_ack_due_ = true;
+  schedule_output();
+}
+
+void Connection::schedule_output() {
+  if (is_ack_due_ || sender_.has_prompt_output()) {
+    multiplexer_.schedule_output(*this, Urgency::kPrompt);
+  } else if (sender_.has_bulk_output() && !waits_for_slack_) {
+    multiplexer_.schedule_output(*this, Urgency::kBulk);
+  }
+}
+
+std::size_t Connection::send_packets(std::size_t bytes_max) {
+  if (std::exchange(waits_for_slack_, false)) slack_timer_.cancel();
+  std::size_t byte_count = 0;
+  while ((is_ack_due_ || sender_.has_prompt_output() || sender_.has_bulk_output()) &&
+         byte_count < bytes_max) {
+    const MutableBytes buffer = path_.port->start_packet(path_.peer, packet_bytes_);
+    PacketHeader header = start_header(PacketType::kData);
+    MutableBytes space =
+        buffer.subspan(sizeof(header), packet_bytes_ - sizeof(header) - sizeof(Tag));
+    if (byte_count == 0) write_ack_ranges(header, space);
+    is_ack_due_ = has_unacknowledged_input_ = false;
+    space = space.subspan(sender_.write_fragments(space, next_packet_number_, header.flags));
+    finish_packet(header, buffer.first(packet_bytes_ - space.size()), *path_.port);
+    byte_count += header.packet_bytes;
+  }
+  schedule_output();
+  return byte_count;
+}
+
+Tag Connection::send_control_packet(PacketType type, const Path& path, std::size_t packet_bytes) {
+  const std::size_t bytes_max = std::max(packet_bytes, kBasePacketBytes);
+  const MutableBytes buffer = path.port->start_packet(path.peer, bytes_max).first(bytes_max);
+  PacketHeader header = start_header(type);
+  MutableBytes space = buffer.subspan(sizeof(header), bytes_max - sizeof(header) - sizeof(Tag));
+  write_ack_ranges(header, space);
+  if (type == PacketType::kProbeAnswer) is_ack_due_ = false;
+  const std::size_t used_bytes = bytes_max - space.size() + sizeof(id_);
+  const MutableBytes packet = buffer.first(std::max(used_bytes, packet_bytes));
+  const std::size_t padding_bytes = packet.size() - used_bytes;
+  std::ranges::fill(space.first(padding_bytes), std::byte{});
+  space = space.subspan(padding_bytes);
+  put_object(space, id_);
+  return finish_packet(header, packet, *path.port);
+}
+
+PacketHeader Connection::start_header(PacketType type) {
+  return {.type = type,
+          .connection_id = peer_id_,
+          .number = static_cast<std::uint32_t>(next_packet_number_),
+          .tracked_from = static_cast<std::uint32_t>(sender_.get_tracked_from(next_packet_number_)),
+          .received_below = static_cast<std::uint32_t>(received_packets_.get_first_missing())};
+}
+
+// The lowest ranges alone are also a true report, only an older one.
+void Connection::write_ack_ranges(PacketHeader& header, MutableBytes& space) {
+  const std::span ranges = received_packets_.get_ranges();
+  if (ranges.empty()) return;
+  header.flags |= kFlagAckRanges;
+  const std::uint32_t range_count = std::min(ranges.size(), kAckRangeCountMax);
+  put_object(space, range_count);
+  for (const NumberSet::Range& range : ranges.first(range_count)) {
+    put_object(space, AckRange{static_cast<std::uint32_t>(range.begin),
+                               static_cast<std::uint32_t>(range.end)});
+  }
+}
+
+Tag Connection::finish_packet(PacketHeader& header, MutableBytes packet, io::PacketPort& port) {
+  header.packet_bytes = packet.size();
+  complete_header(header);
+  MutableBytes front = packet;
+  put_object(front, header);
+  const Tag tag = key_.write_tag(packet, role_, next_packet_number_++);
+  port.queue_packet(packet.size());
+  ++multiplexer_.statistics_.sent_packet_count;
+  multiplexer_.schedule_flush();
+  return tag;
+}
+
+}  // namespace keel::rpc

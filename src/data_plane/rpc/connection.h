@@ -1,0 +1,96 @@
+#pragma once
+
+#include "data_plane/rpc/multiplexer.h"
+
+namespace keel::rpc {
+
+// What both ends of a connection do alike: they authenticate and number packets, acknowledge them,
+// and fill them with the fragments of messages.
+class Connection : private MessageReceiver::Sink, public ListNode<OutputTag> {
+ public:
+  // A lone exchange touches this much of a ClientConnection or a ServerConnection.
+  static constexpr std::size_t kHotBytes = 1024 + 9 * 64;
+
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+
+  std::uint32_t get_id() const { return id_; }
+  // The largest packet that the connection sends at present.
+  std::size_t get_packet_bytes() const { return packet_bytes_; }
+  bool uses_tcp() const { return multiplexer_.is_stream(path_); }
+
+ protected:
+  // What an authentic, new packet has shown.
+  struct Arrival {
+    const PacketHeader& header;
+    const Path& source;
+    bool is_newest = false;
+    std::uint32_t missing_packet_count = 0;  // In the gap that precedes it.
+    MessageSender::AckResult ack;
+  };
+
+  enum class ReceiveResult { kAccepted, kForged, kReplayed, kViolation };
+
+  Connection(Multiplexer& multiplexer, Role role);
+  ~Connection() override;
+
+  // Starts to use `secret` with new packet numbers. The key must not have been used before.
+  void start_session(const PacketKey::Secret& secret, std::uint32_t peer_id, const Path& path);
+  // Drops all messages, and takes a new id, so that late packets find no connection.
+  void end_session();
+
+  // Counts every result but kAccepted.
+  ReceiveResult receive_packet(const PacketHeader& header, Bytes packet, const Path& source);
+  MessageId send_message(HeadParts head, const Buffer& data, const SendOptions& options);
+  // Sends a packet without fragments at once, padded to `packet_bytes`. Returns its tag.
+  Tag send_control_packet(PacketType type, const Path& path, std::size_t packet_bytes = 0);
+  // Has the peer's packets acknowledged without waiting for a message to carry that.
+  void request_ack();
+  // Call it after a change that may allow output.
+  void schedule_output();
+
+  TimePoint get_time() const { return multiplexer_.get_time(); }
+  const PacketKey& get_key() const { return key_; }
+  bool has_unacknowledged_input() const { return has_unacknowledged_input_; }
+  bool has_missing_packets() const { return !received_packets_.get_ranges().empty(); }
+  std::uint64_t get_held_bytes() const {
+    return sender_.get_held_bytes() + receiver_.get_held_bytes() +
+           received_packets_.get_ranges().size() * sizeof(NumberSet::Range);
+  }
+
+  // Called before the packet's messages are delivered.
+  virtual void on_arrival(const Arrival& arrival) = 0;
+  // Sets the fields whose meaning depends on the role.
+  virtual void complete_header(PacketHeader& header) = 0;
+  // Called once in kSweepInterval. It may destroy the connection.
+  virtual void on_sweep() = 0;
+
+  Multiplexer& multiplexer_;
+  Path path_;
+  MessageSender sender_;
+  std::uint16_t packet_bytes_ = kBasePacketBytes;
+
+ private:
+  friend class Multiplexer;
+
+  bool read_acknowledgment(const PacketHeader& header, Bytes& body, MessageSender::AckResult& ack);
+  // Sends until `bytes_max` are reached, and returns the bytes sent.
+  std::size_t send_packets(std::size_t bytes_max);
+  PacketHeader start_header(PacketType type);
+  void write_ack_ranges(PacketHeader& header, MutableBytes& space);
+  Tag finish_packet(PacketHeader& header, MutableBytes packet, io::PacketPort& port);
+
+  const Role role_;
+  bool is_ack_due_ = false;
+  bool has_unacknowledged_input_ = false;
+  bool waits_for_slack_ = false;
+  std::uint32_t id_;
+  std::uint32_t peer_id_ = 0;
+  std::uint64_t next_packet_number_ = kFirstNumber;
+  NumberSet received_packets_{kFirstNumber};  // The replay window.
+  MessageReceiver receiver_;
+  Timer slack_timer_;
+  PacketKey key_;
+};
+
+}  // namespace keel::rpc

@@ -1,0 +1,95 @@
+#include "data_plane/rpc/failure_detector.h"
+
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+#include <utility>
+
+#include "common/base/assert.h"
+
+namespace keel::rpc {
+namespace {
+
+// A stall of the client may begin between the quorum's answers and the suspect's, which counts
+// once.
+constexpr std::uint32_t kStalledRoundCount = 2;
+constexpr std::uint32_t kFailedRoundCount = 4;
+
+// Returns the time in which `suspect` and the quickest quorum of the others usually answer.
+Duration get_round_timeout(const ClientConnection& suspect,
+                           std::span<ClientConnection* const> members, std::size_t quorum_count) {
+  boost::container::static_vector<Duration, FailureDetector::kMemberCountMax> timeouts;
+  for (const ClientConnection* const member : members) {
+    if (member != nullptr && member != &suspect) timeouts.push_back(member->get_timeout());
+  }
+  Duration timeout = suspect.get_timeout();
+  for (; quorum_count > 0 && !timeouts.empty(); --quorum_count) {
+    const auto lowest = std::min_element(timeouts.begin(), timeouts.end());
+    timeout = std::max(timeout, *lowest);
+    timeouts.erase(lowest);
+  }
+  return timeout;
+}
+
+}  // namespace
+
+TimePoint FailureDetector::update(std::span<ClientConnection* const> members,
+                                  std::size_t quorum_count, TimePoint now) {
+  KEEL_ASSERT(members.size() <= kMemberCountMax);
+  TimePoint deadline = kNever;
+  for (std::size_t index = 0; index < members.size(); ++index)
+    deadline = std::min(deadline, update_member(index, members, quorum_count, now));
+  return deadline;
+}
+
+TimePoint FailureDetector::update_member(std::size_t index,
+                                         std::span<ClientConnection* const> members,
+                                         std::size_t quorum_count, TimePoint now) {
+  Suspicion& suspicion = suspicions_[index];
+  ClientConnection* const suspect = members[index];
+  if (suspect == nullptr || !suspect->is_late()) {
+    suspicion = {};
+    return kNever;
+  }
+  const auto has_answered = [&](const ClientConnection* member) {
+    return member != nullptr && member != suspect &&
+           member->get_answered_probe_time() >= suspicion.round_start;
+  };
+  const TimePoint round_end = suspicion.round_start + suspicion.round_length;
+  if (suspicion.late_since != suspect->get_late_since()) {
+    suspicion = {suspect->get_late_since(), now};
+  } else if (get_verdict(index) == Verdict::kFailed) {
+    return kNever;
+  } else if (now < round_end) {
+    return round_end;
+  } else if (std::cmp_greater_equal(std::ranges::count_if(members, has_answered), quorum_count)) {
+    if (!suspicion.is_round_overdue) {
+      ++suspicion.missed_round_count;
+      suspicion.missed_time += suspicion.round_length;
+      if (get_verdict(index) == Verdict::kFailed) return kNever;
+      // The last round ends with the failure_timeout, but is no shorter than its predecessor.
+      suspicion.round_length = std::clamp(failure_timeout_ - suspicion.missed_time,
+                                          suspicion.round_length, 2 * suspicion.round_length);
+    }
+    suspicion.round_start = now;
+  }
+  suspicion.is_round_overdue = suspicion.round_start < now;
+  suspicion.round_length =
+      std::max(suspicion.round_length, 2 * get_round_timeout(*suspect, members, quorum_count));
+  // The suspect is probed too, because its own timer may have backed off during an outage.
+  for (ClientConnection* const member : members) {
+    if (member != nullptr && !has_answered(member)) member->request_probe();
+  }
+  return now +
+         std::max(suspicion.round_length, std::min(now - suspicion.round_start, kSweepInterval));
+}
+
+Verdict FailureDetector::get_verdict(std::size_t member_index) const {
+  const Suspicion& suspicion = suspicions_[member_index];
+  if (suspicion.late_since == kNever) return Verdict::kGood;
+  if (suspicion.missed_round_count < kStalledRoundCount) return Verdict::kLate;
+  const bool has_failed = suspicion.missed_round_count >= kFailedRoundCount &&
+                          suspicion.missed_time >= failure_timeout_;
+  return has_failed ? Verdict::kFailed : Verdict::kStalled;
+}
+
+}  // namespace keel::rpc

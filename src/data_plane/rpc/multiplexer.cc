@@ -1,0 +1,190 @@
+#include "data_plane/rpc/multiplexer.h"
+
+#include <algorithm>
+
+#include "common/base/assert.h"
+#include "common/base/prefetch.h"
+#include "data_plane/rpc/connection.h"
+
+namespace keel::rpc {
+namespace {
+
+using qos::CoreScheduler;
+
+// What a send step of the normal length may send.
+constexpr std::size_t kStepBytes = 64 << 10;
+constexpr std::size_t kSweepStepConnectionCount = 64;
+
+// The estimated CPU time of a packet in the kernel and here, for the CoreScheduler.
+Duration get_packet_cost(std::size_t packet_count, std::size_t byte_count) {
+  return packet_count * 500ns + Duration{byte_count / 4};
+}
+
+}  // namespace
+
+Multiplexer::Port::Port(Multiplexer& owner, std::unique_ptr<io::PacketPort> packet_port)
+    : multiplexer(owner),
+      port(std::move(packet_port)),
+      receive_job([this] { return multiplexer.receive_packets(*this); }) {
+  port->set_observer(*this);
+}
+
+// A packet's urgency is known only once it has been read. But on a busy core one is always waiting,
+// so the requests of the last batch first get some time to finish.
+void Multiplexer::Port::on_readable() {
+  CoreScheduler& scheduler = multiplexer.scheduler_;
+  if (scheduler.get_time() >= receive_time + CoreScheduler::kStepCost) {
+    scheduler.schedule(receive_job, qos::Priority::kHighest);
+  } else {
+    scheduler.schedule(receive_job, qos::Priority::kLowestTier, CoreScheduler::kStepCost);
+  }
+}
+
+Multiplexer::Multiplexer(CoreScheduler& scheduler, BufferPool& buffers,
+                         std::unique_ptr<StreamPort> stream_port, const Seed& seed,
+                         const Offer& offer)
+    : scheduler_(scheduler),
+      key_exchange_(seed, offer),
+      stream_port_(*stream_port),
+      receiver_pools_{.buffers = buffers} {
+  add_port(std::move(stream_port));
+}
+
+Multiplexer::~Multiplexer() {
+  KEEL_ASSERT(get_connection_count() == 0);
+  flush_ports();
+}
+
+io::PacketPort& Multiplexer::add_port(std::unique_ptr<io::PacketPort> port) {
+  return *ports_.emplace_back(*this, std::move(port)).port;
+}
+
+bool Multiplexer::has_unread_input() const {
+  return std::ranges::any_of(ports_, [](const Port& port) { return port.receive_job.is_linked(); });
+}
+
+std::uint32_t Multiplexer::add_connection(Connection& connection) {
+  if (free_indexes_.empty()) {
+    KEEL_ASSERT(connections_.size() < kConnectionCountMax);
+    free_indexes_.push_back(connections_.size());
+    connections_.emplace_back();
+  }
+  const std::uint32_t index = free_indexes_.back();
+  free_indexes_.pop_back();
+  connections_[index] = &connection;
+  get_timers().schedule(sweep_timer_, get_time() + kSweepInterval);
+  return key_exchange_.draw_number() * static_cast<std::uint32_t>(kConnectionCountMax) + index;
+}
+
+void Multiplexer::remove_connection(std::uint32_t connection_id) {
+  connections_[connection_id % kConnectionCountMax] = nullptr;
+  free_indexes_.push_back(connection_id % kConnectionCountMax);
+}
+
+Connection* Multiplexer::find_connection(std::uint32_t connection_id) const {
+  const std::size_t index = connection_id % kConnectionCountMax;
+  Connection* const connection = index < connections_.size() ? connections_[index] : nullptr;
+  return connection != nullptr && connection->get_id() == connection_id ? connection : nullptr;
+}
+
+void Multiplexer::send_handshake_packet(const Path& path, PacketType type,
+                                        std::uint32_t connection_id, Bytes body,
+                                        std::size_t packet_bytes, const PacketKey* key) {
+  const MutableBytes packet = path.port->start_packet(path.peer, packet_bytes).first(packet_bytes);
+  std::ranges::fill(packet, std::byte{});
+  MutableBytes space = packet;
+  put_object(space, PacketHeader{.type = type,
+                                 .packet_bytes = static_cast<std::uint16_t>(packet_bytes),
+                                 .connection_id = connection_id});
+  std::ranges::copy(body, space.begin());
+  if (key != nullptr) key->write_tag(packet, Role::kServer, 0);
+  path.port->queue_packet(packet_bytes);
+  ++statistics_.sent_packet_count;
+  schedule_flush();
+}
+
+void Multiplexer::schedule_flush() {
+  has_queued_packets_ = true;
+  if (!is_in_job_) schedule_jobs();
+}
+
+void Multiplexer::flush_ports() {
+  if (!std::exchange(has_queued_packets_, false)) return;
+  for (const Port& port : ports_) port.port->flush_packets();
+}
+
+Duration Multiplexer::receive_packets(Port& port) {
+  scheduler_.end_poll();
+  port.receive_time = get_time();
+  const std::span packets = port.port->receive_packets();
+  if (port.port.get() == &stream_port_)
+    get_timers().schedule(sweep_timer_, get_time() + kSweepInterval);
+
+  // With hundreds of peers no connection is in the cache. This overlaps all their misses.
+  std::size_t previous_index = kConnectionCountMax;
+  for (const io::ReceivedPacket& packet : packets) {
+    PacketHeader header;
+    if (Bytes bytes = packet.bytes; !take_object(bytes, header)) continue;
+    const std::size_t index = header.connection_id % kConnectionCountMax;
+    if (index != std::exchange(previous_index, index) && index < connections_.size() &&
+        connections_[index] != nullptr) {
+      prefetch_bytes(connections_[index], Connection::kHotBytes);
+    }
+  }
+
+  is_in_job_ = true;
+  std::size_t byte_count = 0;
+  for (const io::ReceivedPacket& packet : packets) {
+    byte_count += packet.bytes.size();
+    PacketHeader header;
+    if (Bytes bytes = packet.bytes;
+        take_object(bytes, header) && header.packet_bytes == packet.bytes.size()) {
+      on_packet(header, packet.bytes, {port.port.get(), packet.source});
+    } else {
+      ++statistics_.truncated_packet_count;
+    }
+  }
+  statistics_.received_packet_count += packets.size();
+  return get_packet_cost(packets.size(), byte_count) + send_packets(prompt_connections_);
+}
+
+void Multiplexer::schedule_output(Connection& connection, Urgency urgency) {
+  if (urgency == Urgency::kPrompt) connection.unlink();
+  link_once(urgency == Urgency::kPrompt ? prompt_connections_ : bulk_connections_, connection);
+  if (!is_in_job_) schedule_jobs();
+}
+
+Duration Multiplexer::send_packets(OutputList& list) {
+  is_in_job_ = true;
+  const std::size_t bytes_max = scheduler_.get_step_scale() * kStepBytes;
+  const std::uint64_t previous_packet_count = statistics_.sent_packet_count;
+  std::size_t byte_count = 0;
+  while (!list.empty() && byte_count < bytes_max)
+    byte_count += take_front(list).send_packets(bytes_max);
+  flush_ports();
+  is_in_job_ = false;
+  schedule_jobs();
+  return get_packet_cost(statistics_.sent_packet_count - previous_packet_count, byte_count);
+}
+
+void Multiplexer::schedule_jobs() {
+  if (!prompt_connections_.empty() || has_queued_packets_)
+    scheduler_.schedule(prompt_job_, qos::Priority::kHighest);
+  if (!bulk_connections_.empty())
+    scheduler_.schedule(bulk_job_, qos::Priority::kBulk, CoreScheduler::kBatchDelay);
+}
+
+// Visits each connection once in kSweepInterval, in steps that delay no request.
+void Multiplexer::sweep_connections() {
+  stream_port_.close_idle_streams();
+  if (sweep_index_ >= connections_.size()) sweep_index_ = 0;
+  const std::size_t end = std::min(sweep_index_ + kSweepStepConnectionCount, connections_.size());
+  for (; sweep_index_ < end; ++sweep_index_) {
+    if (connections_[sweep_index_] != nullptr) connections_[sweep_index_]->on_sweep();
+  }
+  if (get_connection_count() == 0 && !stream_port_.has_streams()) return;
+  const Duration::rep step_count = connections_.size() / kSweepStepConnectionCount + 1;
+  get_timers().schedule(sweep_timer_, get_time() + kSweepInterval / step_count);
+}
+
+}  // namespace keel::rpc

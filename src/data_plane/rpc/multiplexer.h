@@ -1,0 +1,110 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "common/base/intrusive_list.h"
+#include "data_plane/qos/core_scheduler.h"
+#include "data_plane/rpc/handshake.h"
+#include "data_plane/rpc/message_receiver.h"
+#include "data_plane/rpc/message_sender.h"
+#include "data_plane/rpc/statistics.h"
+#include "data_plane/rpc/stream_port.h"
+
+namespace keel::rpc {
+
+class Connection;
+
+// The way to a peer.
+struct Path {
+  io::PacketPort* port = nullptr;
+  Endpoint peer;
+};
+
+// The tag of the lists of Connections that wait to send.
+struct OutputTag;
+
+// What a Client and a Server have in common: the ports of one core, the jobs that receive from and
+// send to them, and the table that finds a packet's connection. Only that core may use it.
+class Multiplexer {
+ public:
+  // The low 16 bits of a connection_id are its index in the table, and the others are random.
+  static constexpr std::size_t kConnectionCountMax = 1 << 16;
+
+  Multiplexer(const Multiplexer&) = delete;
+  Multiplexer& operator=(const Multiplexer&) = delete;
+
+  const Statistics& get_statistics() const { return statistics_; }
+  std::size_t get_connection_count() const { return connections_.size() - free_indexes_.size(); }
+
+ protected:
+  Multiplexer(qos::CoreScheduler& scheduler, BufferPool& buffers,
+              std::unique_ptr<StreamPort> stream_port, const Seed& seed, const Offer& offer);
+  virtual ~Multiplexer();
+
+  TimerQueue& get_timers() const { return scheduler_.get_timers(); }
+  TimePoint get_time() const { return scheduler_.get_time(); }
+  io::PacketPort& add_port(std::unique_ptr<io::PacketPort> port);
+  bool is_stream(const Path& path) const { return path.port == &stream_port_; }
+  bool has_unread_input() const;
+
+  // Returns the new connection_id. The table must not be full.
+  std::uint32_t add_connection(Connection& connection);
+  void remove_connection(std::uint32_t connection_id);
+  Connection* find_connection(std::uint32_t connection_id) const;
+  // Returns the table, whose free entries are null.
+  std::span<Connection* const> get_connections() const { return connections_; }
+
+  // Sends a packet of `packet_bytes` that belongs to no established connection: `body`, zeros and,
+  // if there is a `key`, a server's tag.
+  void send_handshake_packet(const Path& path, PacketType type, std::uint32_t connection_id,
+                             Bytes body, std::size_t packet_bytes, const PacketKey* key = nullptr);
+  // Has the send job run, which also flushes the packets that have been queued outside it.
+  void schedule_flush();
+  void flush_ports();
+
+  // The size of `packet` is that in its header.
+  virtual void on_packet(const PacketHeader& header, Bytes packet, const Path& source) = 0;
+
+  qos::CoreScheduler& scheduler_;
+  Statistics statistics_;
+  KeyExchange key_exchange_;
+  StreamPort& stream_port_;
+
+ private:
+  friend class Connection;
+
+  struct Port final : io::SocketObserver {
+    Port(Multiplexer& owner, std::unique_ptr<io::PacketPort> packet_port);
+    void on_readable() override;
+
+    Multiplexer& multiplexer;
+    const std::unique_ptr<io::PacketPort> port;
+    qos::Job receive_job;
+    TimePoint receive_time;
+  };
+  using OutputList = IntrusiveList<Connection, OutputTag>;
+
+  Duration receive_packets(Port& port);
+  void schedule_output(Connection& connection, Urgency urgency);
+  Duration send_packets(OutputList& list);
+  void schedule_jobs();
+  void sweep_connections();
+
+  MessageSender::Pools sender_pools_;
+  MessageReceiver::Pools receiver_pools_;
+  std::list<Port> ports_;
+  std::vector<Connection*> connections_;
+  std::vector<std::uint16_t> free_indexes_;
+  OutputList prompt_connections_;
+  OutputList bulk_connections_;
+  bool is_in_job_ = false;  // The job sends the prompt output and flushes before it ends.
+  bool has_queued_packets_ = false;
+  qos::Job prompt_job_{[this] { return send_packets(prompt_connections_); }};
+  qos::Job bulk_job_{[this] { return send_packets(bulk_connections_); }};
+  std::size_t sweep_index_ = 0;
+  Timer sweep_timer_{[this] { sweep_connections(); }};
+};
+
+}  // namespace keel::rpc

@@ -1,0 +1,236 @@
+#include "data_plane/rpc/server.h"
+
+#include <algorithm>
+
+namespace keel::rpc {
+namespace {
+
+// This many handshakes may run in a row, which delays requests by their time.
+constexpr int kHandshakeBurstCount = 8;
+// Over a longer time, the drift between the clocks would distort the round trip.
+constexpr Duration kTimestampHoldTimeMax = kSweepInterval / 10;
+
+}  // namespace
+
+ServerConnection::ServerConnection(Server& server, const Greeting& hello)
+    : Connection(server, Role::kServer),
+      server_(server),
+      receive_time_(get_time()),
+      start_time_(get_time()),
+      hello_(hello),
+      welcome_(server.key_exchange_.make_greeting(get_id())) {}
+
+ServerConnection::~ServerConnection() {
+  is_closed_ = true;
+  handler_.reset();
+  server_.held_bytes_ -= counted_bytes_;
+}
+
+MessageId ServerConnection::send_reply(HeadParts head, const Buffer& data,
+                                       const SendOptions& options) {
+  if (is_closed_) return {};
+  const MessageId id = send_message(head, data, options);
+  update_held_bytes();
+  return id;
+}
+
+void ServerConnection::close() {
+  if (std::exchange(is_closed_, true)) return;
+  send_control_packet(PacketType::kClose, path_);
+  sender_.clear();
+  server_.held_bytes_ -= std::exchange(counted_bytes_, 0);
+  server_.closed_connections_.push_back(this);
+  server_.get_timers().schedule(server_.close_timer_, get_time());
+}
+
+void ServerConnection::on_message(const Message& message) {
+  if (is_closed_) return;
+  if (!handler_) handler_ = server_.create_handler_(*this);
+  handler_->on_request(message);
+}
+
+void ServerConnection::on_arrival(const Arrival& arrival) {
+  const PacketHeader& header = arrival.header;
+  if (arrival.is_newest) {
+    receive_time_ = get_time();
+    client_timestamp_us_ = header.timestamp_us;
+    sender_.set_window_bytes(header.window_kib * 1024U);
+    packet_bytes_ = std::clamp<std::size_t>(header.path_packet_bytes, kBasePacketBytes,
+                                            io::PacketPort::kPacketBytesMax);
+    // A probe may test a path that the client does not use yet.
+    if (header.type != PacketType::kProbe) path_ = arrival.source;
+  }
+  if (header.type == PacketType::kProbe)
+    send_control_packet(PacketType::kProbeAnswer, arrival.source, header.packet_bytes);
+  if (header.type == PacketType::kClose) close();
+}
+
+// The credit is a dynamic threshold, as in a switch's shared buffer: a connection may use a part of
+// the free memory, so that any number of busy connections together leave some.
+void ServerConnection::complete_header(PacketHeader& header) {
+  const std::uint64_t bytes_max = server_.options_.held_bytes_max;
+  const std::uint64_t free_bytes = bytes_max - std::min(2 * server_.held_bytes_, bytes_max);
+  header.window_kib = std::min<std::uint64_t>(free_bytes / 8 / 1024, UINT16_MAX);
+  if (const Duration hold_time = get_time() - receive_time_; hold_time < kTimestampHoldTimeMax) {
+    header.flags |= kFlagTimestamp;
+    header.timestamp_us = client_timestamp_us_ + hold_time / 1us;
+  }
+}
+
+void ServerConnection::on_sweep() {
+  const bool is_expired =
+      get_time() >= (is_authenticated_ ? receive_time_ + kIdleTimeout
+                                       : start_time_ + server_.options_.authentication_timeout);
+  if (!is_expired || is_closed_) return;
+  ++server_.statistics_.expired_connection_count;
+  close();
+}
+
+void ServerConnection::send_welcome(const Path& path) {
+  constexpr std::size_t kPacketBytes = sizeof(PacketHeader) + sizeof(Greeting) + sizeof(Tag);
+  static_assert(kPacketBytes <= kHelloBytes);
+  server_.send_handshake_packet(path, PacketType::kWelcome, hello_.connection_id,
+                                get_object_bytes(welcome_), kPacketBytes, &get_key());
+}
+
+void ServerConnection::update_held_bytes() {
+  if (is_closed_) return;
+  const std::uint64_t held_bytes = get_held_bytes();
+  server_.held_bytes_ += held_bytes - std::exchange(counted_bytes_, held_bytes);
+  if (server_.held_bytes_ > server_.options_.held_bytes_max) server_.enforce_memory_limit();
+}
+
+Server::Server(qos::CoreScheduler& scheduler, BufferPool& buffers,
+               std::unique_ptr<io::Listener> listener, const Options& options,
+               HandlerFactory create_handler)
+    : Server(scheduler, buffers, listener->open_packet_port(io::Fragmentation::kForbidden),
+             listener, options, std::move(create_handler)) {}
+
+Server::Server(qos::CoreScheduler& scheduler, BufferPool& buffers,
+               std::unique_ptr<io::PacketPort> port, std::unique_ptr<io::Listener>& listener,
+               const Options& options, HandlerFactory create_handler)
+    : Multiplexer(scheduler, buffers,
+                  std::make_unique<StreamPort>(scheduler.get_timers(), std::move(listener)),
+                  options.seed, options.offer),
+      options_(options),
+      create_handler_(std::move(create_handler)) {
+  if (port) add_port(std::move(port));
+}
+
+Server::~Server() {
+  for (Connection* const connection : get_connections()) {
+    if (connection != nullptr) static_cast<ServerConnection*>(connection)->close();
+  }
+  destroy_closed_connections();
+}
+
+void Server::on_packet(const PacketHeader& header, Bytes packet, const Path& source) {
+  if (header.type == PacketType::kHello) return handle_hello(packet, source);
+  auto* const connection = static_cast<ServerConnection*>(find_connection(header.connection_id));
+  if (connection == nullptr || connection->is_closed_) {
+    ++statistics_.unknown_connection_packet_count;
+  } else {
+    using enum Connection::ReceiveResult;
+    const auto result = connection->receive_packet(header, packet, source);
+    if (result == kViolation) connection->close();
+    connection->update_held_bytes();
+    // After a restart, another connection may have the same id.
+    if (result != kForged) return;
+  }
+  constexpr std::size_t kPacketBytes = sizeof(PacketHeader) + sizeof(Tag);
+  std::uint32_t client_id = 0;
+  if (header.type != PacketType::kProbe || packet.size() < kPacketBytes + sizeof(client_id)) return;
+  if (Bytes tag = packet.last(sizeof(client_id) + sizeof(Tag)); take_object(tag, client_id))
+    send_handshake_packet(source, PacketType::kUnknownConnection, client_id, tag, kPacketBytes);
+}
+
+void Server::handle_hello(Bytes packet, const Path& source) {
+  Greeting hello;
+  if (Bytes body = packet.subspan(sizeof(PacketHeader));
+      packet.size() < kHelloBytes || !take_object(body, hello)) {
+    ++statistics_.truncated_packet_count;
+    return;
+  }
+  if (const auto entry = connections_.find(hello); entry != connections_.end()) {
+    if (!entry->second->is_closed_) entry->second->send_welcome(source);
+    return;
+  }
+
+  const bool is_compatible = negotiate_offers(hello.offer, options_.offer).has_value();
+  if (const Duration delay = is_compatible ? admit_handshake() : kSweepInterval;
+      delay > Duration{}) {
+    ++(is_compatible ? statistics_.busy_handshake_count : statistics_.incompatible_handshake_count);
+    const Refusal refusal{options_.offer, hello.nonce, static_cast<std::uint64_t>(delay / 1us)};
+    return send_handshake_packet(source, PacketType::kRefusal, hello.connection_id,
+                                 get_object_bytes(refusal), sizeof(PacketHeader) + sizeof(refusal));
+  }
+
+  auto connection = std::make_unique<ServerConnection>(*this, hello);
+  const auto session = key_exchange_.derive_session(Role::kServer, hello, connection->welcome_);
+  if (!session) {
+    ++statistics_.forged_packet_count;
+    return;
+  }
+  ++statistics_.handshake_count;
+  connection->binding_ = session->binding;
+  connection->agreement_ = session->agreement;
+  connection->start_session(session->secret, hello.connection_id, source);
+  connection->send_welcome(source);
+  connections_.emplace(hello, std::move(connection));
+}
+
+// Refused clients are given retry times that are one interval apart, so that each returns once.
+Duration Server::admit_handshake() {
+  const TimePoint now = get_time();
+  const Duration interval = Duration{1s} / options_.handshakes_per_second;
+  if (handshake_budget_time_ >= now + kHandshakeBurstCount * interval) {
+    last_retry_time_ = std::min(std::max(last_retry_time_, handshake_budget_time_) + interval,
+                                now + kSweepInterval);
+    return last_retry_time_ - now;
+  }
+  handshake_budget_time_ = std::max(handshake_budget_time_, now) + interval;
+  if (connections_.size() - closed_connections_.size() < options_.connection_count_max) return {};
+  ServerConnection* const oldest = find_victim([&](const ServerConnection& connection) {
+    return connection.is_authenticated_ ? 0 : (now - connection.start_time_).count() + 1;
+  });
+  if (oldest == nullptr) return kSweepInterval;
+  ++statistics_.evicted_connection_count;
+  oldest->close();
+  return {};
+}
+
+ServerConnection* Server::find_victim(
+    const std::function<std::uint64_t(const ServerConnection&)>& get_rank) const {
+  ServerConnection* victim = nullptr;
+  std::uint64_t highest_rank = 0;
+  for (Connection* const entry : get_connections()) {
+    auto* const connection = static_cast<ServerConnection*>(entry);
+    if (connection == nullptr || connection->is_closed_) continue;
+    if (const std::uint64_t rank = get_rank(*connection); rank > highest_rank) {
+      victim = connection;
+      highest_rank = rank;
+    }
+  }
+  return victim;
+}
+
+void Server::enforce_memory_limit() {
+  while (held_bytes_ > options_.held_bytes_max) {
+    ++statistics_.evicted_connection_count;
+    find_victim([&](const ServerConnection& connection) {
+      const bool is_preferred = !connection.is_authenticated_ && connection.counted_bytes_ > 0;
+      return connection.counted_bytes_ + (is_preferred ? held_bytes_ : 0);
+    })->close();
+  }
+}
+
+void Server::destroy_closed_connections() {
+  // A handler's destructor may close further connections.
+  while (!closed_connections_.empty()) {
+    const Greeting hello = closed_connections_.back()->hello_;
+    closed_connections_.pop_back();
+    connections_.extract(hello);
+  }
+}
+
+}  // namespace keel::rpc

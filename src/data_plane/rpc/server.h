@@ -1,0 +1,125 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <memory>
+
+#include "data_plane/rpc/connection.h"
+
+namespace keel::rpc {
+
+class Server;
+
+// Receives the requests of one connection. The Server destroys it when the connection ends, which
+// never happens inside a call from the handler.
+class RequestHandler {
+ public:
+  virtual ~RequestHandler() = default;
+
+  // Called at most once for each request, however often it was transmitted. Each call must be
+  // followed, at any later time, by exactly one send_reply with the request's urgency.
+  virtual void on_request(const Message& request) = 0;
+};
+
+// The server's end of a connection. It has no retransmission timer: it repeats what the client
+// reports missing, and keeps a reply until the client has acknowledged it.
+class ServerConnection final : public Connection {
+ public:
+  ServerConnection(Server& server, const Greeting& hello);
+  ~ServerConnection() override;
+
+  const Binding& get_binding() const { return binding_; }
+  const Agreement& get_agreement() const { return agreement_; }
+
+  // `data` must not change afterwards.
+  MessageId send_reply(HeadParts head, const Buffer& data, const SendOptions& options);
+  // The client has proved a credential for get_binding(). Until then, the connection expires early
+  // and is the first to be evicted.
+  void mark_authenticated() { is_authenticated_ = true; }
+  // Ends the connection once the present job or timer has returned.
+  void close();
+
+ private:
+  friend class Server;
+
+  void on_message(const Message& message) override;
+  void on_arrival(const Arrival& arrival) override;
+  void complete_header(PacketHeader& header) override;
+  void on_sweep() override;
+  void send_welcome(const Path& path);
+  void update_held_bytes();
+
+  Server& server_;
+  std::unique_ptr<RequestHandler> handler_;  // Null until the first request.
+  TimePoint receive_time_;                   // Of the newest packet.
+  std::uint64_t counted_bytes_ = 0;          // This connection's part of Server::held_bytes_.
+  std::uint32_t client_timestamp_us_ = 0;
+  bool is_authenticated_ = false;
+  bool is_closed_ = false;
+
+  const TimePoint start_time_;
+  const Greeting hello_;
+  const Greeting welcome_;
+  Binding binding_;
+  Agreement agreement_;
+};
+
+// Accepts the connections of one shard, over UDP and TCP on one port number.
+class Server final : public Multiplexer {
+ public:
+  struct Options {
+    Seed seed{};
+    Offer offer;
+    // The limit of partial requests, of those that wait for a predecessor, and of unacknowledged
+    // replies. Credits shrink as it is approached, and above it the largest user is disconnected.
+    std::uint64_t held_bytes_max = 256 << 20;
+    std::size_t connection_count_max = 1 << 14;
+    // A handshake takes about 50 microseconds. Clients above this rate are told when to return.
+    std::uint32_t handshakes_per_second = 4000;
+    Duration authentication_timeout = 10s;
+  };
+  using HandlerFactory = std::function<std::unique_ptr<RequestHandler>(ServerConnection&)>;
+
+  // `scheduler` and `buffers` must outlive the server.
+  Server(qos::CoreScheduler& scheduler, BufferPool& buffers, std::unique_ptr<io::Listener> listener,
+         const Options& options, HandlerFactory create_handler);
+  // Tells all clients that their connections have ended.
+  ~Server() override;
+
+  std::uint64_t get_held_bytes() const { return held_bytes_; }
+
+ private:
+  friend class ServerConnection;
+
+  struct GreetingHash {
+    std::size_t operator()(const Greeting& greeting) const {
+      return absl::HashOf(greeting.nonce, greeting.public_key, greeting.connection_id);
+    }
+  };
+
+  Server(qos::CoreScheduler& scheduler, BufferPool& buffers, std::unique_ptr<io::PacketPort> port,
+         std::unique_ptr<io::Listener>& listener, const Options& options,
+         HandlerFactory create_handler);
+
+  void on_packet(const PacketHeader& header, Bytes packet, const Path& source) override;
+  void handle_hello(Bytes packet, const Path& source);
+  // Returns zero if a handshake may start now, or else when its client should try again.
+  Duration admit_handshake();
+  // Returns null if there is no connection that `get_rank` gives a rank above zero.
+  ServerConnection* find_victim(
+      const std::function<std::uint64_t(const ServerConnection&)>& get_rank) const;
+  void enforce_memory_limit();
+  void destroy_closed_connections();
+
+  const Options options_;
+  const HandlerFactory create_handler_;
+  std::uint64_t held_bytes_ = 0;
+  TimePoint handshake_budget_time_;  // The admitted handshakes have used the budget up to it.
+  TimePoint last_retry_time_;
+  absl::flat_hash_map<Greeting, std::unique_ptr<ServerConnection>, GreetingHash> connections_;
+  std::vector<ServerConnection*> closed_connections_;
+  Timer close_timer_{[this] { destroy_closed_connections(); }};
+};
+
+}  // namespace keel::rpc

@@ -1,0 +1,1 @@
+keel_add_fuzzer(rpc keel_rpc_test_support)

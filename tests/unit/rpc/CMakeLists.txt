@@ -1,0 +1,1 @@
+keel_add_single_threaded_test(rpc keel_rpc_test_support)

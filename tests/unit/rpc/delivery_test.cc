@@ -1,0 +1,202 @@
+// The delivery of messages, and their repair after loss.
+
+#include "unit/rpc/rpc_fixture.h"
+
+namespace keel::rpc {
+namespace {
+
+using simulation::Packet;
+
+class DeliveryTest : public RpcFixture {
+ protected:
+  // Drops the `index`-th of the packets that are sent from now on, and returns all of them.
+  std::vector<Packet>& drop_packet(std::size_t index) {
+    packets_.clear();
+    world.network.set_packet_filter([this, index](Packet& packet) {
+      packets_.push_back(packet);
+      return packets_.size() != index + 1;
+    });
+    return packets_;
+  }
+  std::vector<Packet>& record_packets() { return drop_packet(SIZE_MAX - 1); }
+
+ private:
+  std::vector<Packet> packets_;
+};
+
+TEST_F(DeliveryTest, LoneExchangeTakesTwoPackets) {
+  connect();
+  const auto& packets = record_packets();
+  for (const Call& call : {kRead, kWrite, kRead, kWrite}) {
+    caller.post_calls(call);
+    ASSERT_TRUE(caller.wait_until_answered());
+    world.loop.run_for(50ms);
+  }
+  EXPECT_EQ(packets.size(), 8);
+}
+
+TEST_F(DeliveryTest, BlockTakesThreePacketsAtAnMtuOf1500) {
+  set_network(1500);
+  connect();
+  const auto& packets = record_packets();
+  caller.post_calls(kWrite);
+  ASSERT_TRUE(caller.wait_until_answered());
+  ASSERT_EQ(packets.size(), 4);
+  EXPECT_EQ(packets[0].bytes.size(), 1472);
+  EXPECT_EQ(packets[1].bytes.size(), 1472);
+}
+
+TEST_F(DeliveryTest, RequestsOfOnePollShareAPacket) {
+  connect();
+  const auto& packets = record_packets();
+  caller.post_calls({}, 50);
+  ASSERT_TRUE(caller.wait_until_answered());
+  EXPECT_EQ(packets.size(), 2);
+}
+
+TEST_F(DeliveryTest, BulkRequestsWaitForTheirSlackUnlessAPromptOneLeaves) {
+  connect();
+  const auto& packets = record_packets();
+  const Call call{.urgency = Urgency::kBulk, .slack = 2ms};
+  for (int index = 0; index < 3; ++index) {
+    caller.post_calls(call);
+    world.loop.run_for(500us);
+  }
+  EXPECT_TRUE(packets.empty());
+  ASSERT_TRUE(caller.wait_until_answered(700us));
+  EXPECT_EQ(packets.size(), 2);
+
+  caller.post_calls(call);
+  caller.post_calls({});
+  ASSERT_TRUE(caller.wait_until_answered(200us));
+}
+
+TEST_F(DeliveryTest, LargestMessagesArriveInTheSmallestPackets) {
+  set_network(1280);
+  connect();
+  caller.post_calls({.request_block_count = kChunkBlockCount,
+                     .reply_block_count = kChunkBlockCount,
+                     .extra_head_bytes = kHeadBytesMax - sizeof(CallHeader)},
+                    3);
+  ASSERT_TRUE(caller.wait_until_answered());
+  EXPECT_EQ(caller.latencies.size(), 3);
+}
+
+TEST_F(DeliveryTest, AnyOneLostPacketIsTheOnlyOneRepeated) {
+  set_network(1500);
+  connect();
+  const Call call{.request_block_count = 4, .reply_block_count = 4};
+  for (std::size_t index = 0; index < 24; ++index) {
+    SCOPED_TRACE(index);
+    const auto& packets = drop_packet(index);
+    caller.post_calls(call);
+    ASSERT_TRUE(caller.wait_until_answered(600us));
+    EXPECT_EQ(std::ranges::count_if(packets, [](auto& sent) { return sent.bytes.size() > 200; }),
+              25);
+    world.loop.run_for(1ms);
+  }
+  EXPECT_EQ(get_client_statistics().lost_packet_count, 12);
+  EXPECT_EQ(get_server_statistics().lost_packet_count, 12);
+}
+
+TEST_F(DeliveryTest, LostWriteDelaysOnlyItsOwnStream) {
+  connect();
+  drop_packet(0);
+  caller.post_calls(kWrite);
+  world.loop.run_for(10us);
+  caller.post_calls({.stream = 1});
+  caller.post_calls({.stream = 2});
+  ASSERT_TRUE(world.loop.run_until([&] { return !caller.latencies.empty(); }, 1ms));
+  EXPECT_THAT(world.execution_counts, testing::ElementsAre(0, 0, 0, 1));
+  ASSERT_TRUE(caller.wait_until_answered(200us));
+}
+
+TEST_F(DeliveryTest, PromptWriteTakesOnlyItsPredecessorsPastTheWindow) {
+  world.network.set_host_link(kClientHost, {.delay = 5ms});
+  connect(10ms);
+  Call other_stream = kBulkWrite;
+  other_stream.stream = 2;
+  caller.post_calls(other_stream, 8);
+  caller.post_calls(kBulkWrite, 4);
+  caller.post_calls(kWrite);
+  world.loop.run_for(11ms);
+  EXPECT_THAT(world.execution_counts,
+              testing::ElementsAre(0, testing::_, 0, 0, 0, 0, 0, 0, 0, 1, 1, 1, 1, 1));
+  ASSERT_TRUE(caller.wait_until_answered());
+}
+
+TEST_F(DeliveryTest, RequestThatWaitsInTheServerIsProbedRarelyAndNeverSentAgain) {
+  connect();
+  caller.post_calls(
+      {.urgency = Urgency::kBulk, .request_block_count = kChunkBlockCount, .service_time = 120s});
+  ASSERT_TRUE(caller.wait_until_answered(121s));
+  EXPECT_EQ(caller.latencies.size(), 1);
+  EXPECT_EQ(caller.late_count, 0);
+  EXPECT_EQ(get_client_statistics().lost_packet_count, 0);
+  EXPECT_LE(get_client_statistics().probe_count, 140);
+}
+
+TEST_F(DeliveryTest, LongRequestNeitherAddsProbesToOthersNorSlowsTheirRepair) {
+  connect();
+  caller.post_calls({.urgency = Urgency::kBulk, .service_time = 100s});
+  world.loop.run_for(5s);
+  const std::uint64_t probe_count = get_client_statistics().probe_count;
+  caller.start_open_loop(kRead, 2ms, 200);
+  world.loop.run_for(1s);
+  EXPECT_LE(get_client_statistics().probe_count, probe_count + 1);
+
+  drop_packet(0);
+  caller.post_calls(kBulkRead);
+  ASSERT_TRUE(world.loop.run_until([&] { return caller.get_unanswered_count() == 1; }, 1ms));
+}
+
+TEST_F(DeliveryTest, ProbesStayRareWhateverTheServiceTime) {
+  connect();
+  caller.set_closed_loop({.service_time = 5ms}, 1);
+  world.loop.run_for(200ms);
+  const std::uint64_t probe_count = get_client_statistics().probe_count;
+  caller.latencies.clear();
+  world.loop.run_for(5s);
+  EXPECT_LE(get_client_statistics().probe_count - probe_count, caller.latencies.size() / 20);
+}
+
+TEST_F(DeliveryTest, LossOf3PerMilleKeepsP99WithinABudgetOf1Ms) {
+  set_network(1500, 0.003);
+  connect();
+  caller.start_open_loop(kRead, 2ms, 3500);
+  caller.start_open_loop(kWrite, 5ms, 1500);
+  ASSERT_TRUE(caller.wait_until_answered(20s));
+  EXPECT_EQ(caller.latencies.size(), 5000);
+  EXPECT_GE(get_client_statistics().lost_packet_count, 10);
+  EXPECT_LE(to_microseconds(caller.get_latency(0.99)), 350);
+  EXPECT_LE(to_microseconds(caller.get_latency(0.999)), 1000);
+}
+
+TEST_F(DeliveryTest, HeavyLossReorderingAndDuplicationOnlyDelay) {
+  options.latency = {};
+  options.datagram_replay_probability = 0.2;
+  set_network(1500, 0.25);
+  connect();
+  for (const Call& call : {kBulkWrite, kRead, kWrite, kBulkRead}) caller.post_calls(call, 30);
+  ASSERT_TRUE(caller.wait_until_answered(30s));
+  world.loop.run_for(5s);
+  EXPECT_EQ(caller.latencies.size(), 120);
+  EXPECT_GT(get_server_statistics().replayed_packet_count, 100);
+}
+
+TEST_F(DeliveryTest, IdleClientReleasesItsLastRepliesAndStaysConnected) {
+  connect();
+  caller.post_calls(kRead, 5);
+  ASSERT_TRUE(caller.wait_until_answered());
+  EXPECT_GT(echo.server->get_held_bytes(), 0);
+  world.loop.run_for(2 * kSweepInterval + 1ms);
+  EXPECT_EQ(echo.server->get_held_bytes(), 0);
+
+  const auto& packets = record_packets();
+  world.loop.run_for(5 * kIdleTimeout);
+  EXPECT_EQ(caller.disconnect_count, 0);
+  EXPECT_LE(packets.size(), 2 * 5 * kIdleTimeout / kKeepaliveInterval);
+}
+
+}  // namespace
+}  // namespace keel::rpc
