@@ -157,6 +157,22 @@ void Scheduler::enqueue(Flow& flow, ScheduledRequest& request, TimePoint now) {
   schedule_flow(flow, std::max(now - kCredit, turn_time), now);
 }
 
+bool Scheduler::try_dispatch_on_arrival(Flow& flow, ScheduledRequest& request, TimePoint now) {
+  if (request.priority == Priority::kBulk || !conforming_heap_.is_empty() || !flow.is_empty() ||
+      flow.restriction_.is_demoted || has_overdue_guarantee(now))
+    return false;
+  const TimePoint limit_time = get_limit_time(flow, request);
+  if (limit_time > now) return false;
+  KEEL_ASSERT(flow.weight_scale_ != 0);
+  flow.meter_.record_arrival(get_charge(request));
+  charge_remote_service(flow, request, now);
+  if (get_weight_time(flow, limit_time) <= now) add_weight_debt(flow, {}, request.cost);
+  charge_request(flow, request, get_conforming_phase(flow, now), now);
+  turn_flow_ = nullptr;
+  finish_dispatch(flow, now);
+  return true;
+}
+
 void Scheduler::raise_priority(Flow& flow, ScheduledRequest& request, Priority priority,
                                TimePoint now) {
   request.unlink();
@@ -251,9 +267,7 @@ ScheduledRequest* Scheduler::dispatch_by_weight(TimePoint now) {
 }
 
 Priority Scheduler::get_first_priority(TimePoint now) const {
-  if (now - guarantees_met_time_ > kBaseDelayMax && get_guarantee_time() <= now)
-    return Priority::kBulk;
-  return get_waiting_priority();
+  return has_overdue_guarantee(now) ? Priority::kBulk : get_waiting_priority();
 }
 
 Priority Scheduler::get_waiting_priority() const {
@@ -261,14 +275,18 @@ Priority Scheduler::get_waiting_priority() const {
   return conforming_heap_.get_first().get_first_request().priority;
 }
 
-// The request is charged to the most urgent phase in which its flow is due.
 ScheduledRequest* Scheduler::dispatch_conforming(TimePoint now) {
   if (get_first_priority(now) == Priority::kBulk) return nullptr;
   const std::uint64_t tier_end = conforming_heap_.get_first_tag() | kTurnMask;
   Flow& flow = select_flow(conforming_heap_, tier_end);
+  return dispatch_first_request(flow, get_conforming_phase(flow, now), now);
+}
+
+// A conforming request is charged to the most urgent phase in which its flow is due.
+Phase Scheduler::get_conforming_phase(const Flow& flow, TimePoint now) {
   const auto is_due = [now](const RateTag& tag) { return tag.has_rate() && tag.get_time() <= now; };
-  const Phase shared_phase = is_due(flow.shifted_tag_) ? Phase::kShifted : Phase::kWeight;
-  return dispatch_first_request(flow, is_due(flow.base_tag_) ? Phase::kBase : shared_phase, now);
+  if (is_due(flow.base_tag_)) return Phase::kBase;
+  return is_due(flow.shifted_tag_) ? Phase::kShifted : Phase::kWeight;
 }
 
 TimePoint Scheduler::get_guarantee_time() const {
@@ -278,6 +296,10 @@ TimePoint Scheduler::get_guarantee_time() const {
 
 void Scheduler::check_guarantees(TimePoint now) {
   if (get_guarantee_time() > now) guarantees_met_time_ = now;
+}
+
+bool Scheduler::has_overdue_guarantee(TimePoint now) const {
+  return now - guarantees_met_time_ > kBaseDelayMax && get_guarantee_time() <= now;
 }
 
 TimePoint Scheduler::get_next_dispatch_time(Phase last_phase) const {
@@ -343,6 +365,15 @@ ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, Tim
   ScheduledRequest& request = flow.get_first_request();
   request.unlink();
   add_queued_blocks(flow, -std::int64_t{request.block_count});
+  charge_request(flow, request, phase, now);
+  turn_block_count_ =
+      (std::exchange(turn_flow_, &flow) == &flow ? turn_block_count_ : 0) + request.block_count;
+  schedule_flow(flow, turn_time_, now);
+  finish_dispatch(flow, now);
+  return &request;
+}
+
+void Scheduler::charge_request(Flow& flow, ScheduledRequest& request, Phase phase, TimePoint now) {
   request.phase = phase;
   const std::uint32_t block_count = request.block_count;
   const TimePoint earliest_start = now - kCredit;
@@ -376,27 +407,29 @@ ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, Tim
   if (!is_prepaid) flow.delta_.record_local_service(block_count);
   // Reserved service counts too: a flow gets the larger of its reservation and its weighted share.
   add_weight_debt(flow, request.cost, request.cost);
-
-  turn_block_count_ =
-      (std::exchange(turn_flow_, &flow) == &flow ? turn_block_count_ : 0) + block_count;
   flow.turn_time_ = turn_time_ = std::clamp(turn_time_ + 1ns, now - kTurnTimeRange, now);
-  schedule_flow(flow, turn_time_, now);
+}
+
+void Scheduler::finish_dispatch(const Flow& flow, TimePoint now) {
   check_guarantees(now);
   // Service that nobody competed for leaves no debt.
   if (weight_heap_.is_empty()) {
     virtual_time_ = flow.weight_tag_;
     restart_reserved_run(now);
   }
-  return &request;
 }
 
-// Returns when the limits of `flow` allow its first request.
-TimePoint Scheduler::get_limit_time(Flow& flow) {
+// Returns when the limits of `flow` allow `request` as its first.
+TimePoint Scheduler::get_limit_time(const Flow& flow, const ScheduledRequest& request) {
   TimePoint time = flow.byte_limit_tag_.get_time();
   if (flow.restriction_.is_confined) time = std::max(time, flow.meter_.get_share_release_time());
-  if (flow.get_first_request().is_first_part)
-    time = std::max(time, flow.request_limit_tag_.get_time());
+  if (request.is_first_part) time = std::max(time, flow.request_limit_tag_.get_time());
   return time;
+}
+
+// Returns when `flow` may compete by weight.
+TimePoint Scheduler::get_weight_time(const Flow& flow, TimePoint limit_time) {
+  return std::max({limit_time, flow.pause_end_, flow.shared_limit_tag_.get_time()});
 }
 
 // Puts `flow` at the positions of its first request in all heaps.
@@ -417,10 +450,9 @@ void Scheduler::schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now
     return;
   }
 
-  const TimePoint limit_time = get_limit_time(flow);
+  const TimePoint limit_time = get_limit_time(flow, flow.get_first_request());
   if (limit_time > now) earliest_time = limit_time;
-  const TimePoint weight_time =
-      std::max({limit_time, flow.pause_end_, flow.shared_limit_tag_.get_time()});
+  const TimePoint weight_time = get_weight_time(flow, limit_time);
   if (weight_time <= now) {
     schedule_by_weight(flow);
   } else {

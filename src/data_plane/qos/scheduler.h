@@ -139,6 +139,10 @@ class Scheduler {
   void set_restriction(Flow& flow, const Restriction& restriction, TimePoint now);
 
   virtual void enqueue(Flow& flow, ScheduledRequest& request, TimePoint now);
+  // Has the effect of enqueue and dispatch_conforming if those would return `request` and no other
+  // conforming request waits, but enters no heap. Otherwise it returns false: then call enqueue.
+  [[nodiscard]] virtual bool try_dispatch_on_arrival(Flow& flow, ScheduledRequest& request,
+                                                     TimePoint now);
   // Moves a queued bulk request to the end of its flow's conforming requests.
   void raise_priority(Flow& flow, ScheduledRequest& request, Priority priority, TimePoint now);
   // Removes a queued request without charging it.
@@ -175,6 +179,8 @@ class Scheduler {
 
   // Returns the earliest time at which dispatch(time, last_phase) returns a request, or kNever.
   virtual TimePoint get_next_dispatch_time(Phase last_phase = Phase::kWeight) const;
+  // Returns whether no request is queued.
+  virtual bool is_idle() const { return weight_heap_.is_empty() && limited_heap_.is_empty(); }
   // Returns the queued blocks that wait for other flows, and not for a limit of their own.
   std::uint64_t get_backlog_block_count() const { return backlog_block_count_; }
 
@@ -189,12 +195,17 @@ class Scheduler {
   void release_limited_flows(TimePoint now);
   ScheduledRequest* dispatch_by_weight(TimePoint now);
   ScheduledRequest* dispatch_first_request(Flow& flow, Phase phase, TimePoint now);
-  static TimePoint get_limit_time(Flow& flow);
+  static Phase get_conforming_phase(const Flow& flow, TimePoint now);
+  void charge_request(Flow& flow, ScheduledRequest& request, Phase phase, TimePoint now);
+  void finish_dispatch(const Flow& flow, TimePoint now);
+  static TimePoint get_limit_time(const Flow& flow, const ScheduledRequest& request);
+  static TimePoint get_weight_time(const Flow& flow, TimePoint limit_time);
   static bool take_prepaid_read(Flow& flow, const ScheduledRequest& request);
   // Returns when a flow is next due for the service that conforming requests must not take away:
   // its base share on a shard, and its reservation on a client core.
   TimePoint get_guarantee_time() const;
   void check_guarantees(TimePoint now);
+  bool has_overdue_guarantee(TimePoint now) const;
   void schedule_flow(Flow& flow, TimePoint earliest_time, TimePoint now);
   void schedule_by_weight(Flow& flow);
   void add_weight_debt(Flow& flow, Duration cost, Duration request_cost) const;

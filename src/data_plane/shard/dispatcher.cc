@@ -21,6 +21,15 @@ void Dispatcher::enqueue(qos::Flow& flow, Task& task) {
   record_priority(task.priority);
 }
 
+void Dispatcher::start_or_enqueue(qos::Flow& flow, Task& task) {
+  record_priority(task.priority);
+  task.flow_ = &flow;
+  if (has_conforming_room(task.priority) &&
+      scheduler_.try_dispatch_on_arrival(flow, task, core_.get_time()))
+    return start_or_defer_task(task);
+  scheduler_.enqueue(flow, task, core_.get_time());
+}
+
 void Dispatcher::raise_priority(Task& task, qos::Priority priority) {
   // The flow is empty if a weaker algorithm, which has no priorities, holds the task.
   if (task.flow_ != nullptr && !task.flow_->is_empty()) {
@@ -111,11 +120,14 @@ bool Dispatcher::complete_commits() {
   return has_work;
 }
 
-bool Dispatcher::can_start_conforming_task() const {
-  const qos::Priority priority = scheduler_.get_first_priority(core_.get_time());
+bool Dispatcher::has_conforming_room(qos::Priority priority) const {
   return priority != qos::Priority::kBulk &&
          device_queue_.has_conforming_room(cost_estimator_.get_queue_scale(),
                                            priority <= tightest_tier_.get());
+}
+
+bool Dispatcher::can_start_conforming_task() const {
+  return has_conforming_room(scheduler_.get_first_priority(core_.get_time()));
 }
 
 TimePoint Dispatcher::get_bulk_start_time() const {
@@ -127,7 +139,7 @@ TimePoint Dispatcher::get_bulk_start_time() const {
       std::max(scheduler_.get_next_dispatch_time(*last_phase), cost_estimator_.get_release_time()));
 }
 
-bool Dispatcher::start_tasks() {
+bool Dispatcher::start_waiting_tasks() {
   Duration cost{};
   for (; cost < qos::CoreScheduler::kStepCost && can_start_conforming_task(); cost += kTaskCost)
     start_or_defer_task(*scheduler_.dispatch_conforming(core_.get_time()));
@@ -171,8 +183,9 @@ std::uint64_t Dispatcher::get_backlog_block_count() const {
 }
 
 TimePoint Dispatcher::get_next_deadline() const {
-  if (has_durable_waiter() || can_start_conforming_task() || can_start_deferred_task())
-    return kImmediately;
+  if (has_durable_waiter()) return kImmediately;
+  if (!has_waiting_task()) return cost_estimator_.get_next_deadline();
+  if (can_start_conforming_task() || can_start_deferred_task()) return kImmediately;
   return std::min(get_bulk_start_time(), cost_estimator_.get_next_deadline());
 }
 

@@ -64,6 +64,9 @@ class Dispatcher {
 
   // `flow` must outlive the task's time in the queue.
   void enqueue(qos::Flow& flow, Task& task);
+  // Like enqueue, but starts a conforming task at once if it would be the next one anyway. So
+  // `task` may have been destroyed on return.
+  void start_or_enqueue(qos::Flow& flow, Task& task);
   // Makes a bulk task that has not started a conforming one.
   void raise_priority(Task& task, qos::Priority priority);
   // Withdraws a queued task, or returns the cost of one that has run. Otherwise does nothing.
@@ -75,19 +78,22 @@ class Dispatcher {
   // Each returns whether it did any work.
   bool complete_commits();
   // Starts the conforming tasks, and schedules a job for the others.
-  bool start_tasks();
+  bool start_tasks() { return has_waiting_task() && start_waiting_tasks(); }
 
   // Returns the queued blocks that show saturation. Those that wait for pacing do not.
   std::uint64_t get_backlog_block_count() const;
   TimePoint get_next_deadline() const;
 
  private:
+  bool has_waiting_task() const { return !scheduler_.is_idle() || !growth_queue_.is_empty(); }
+  bool start_waiting_tasks();
   Duration start_bulk_tasks();
   void record_priority(qos::Priority priority);
   void start_or_defer_task(qos::ScheduledRequest& request);
   void start_task(Task& task);
   bool can_start_deferred_task() const;
   void start_deferred_task();
+  bool has_conforming_room(qos::Priority priority) const;
   bool can_start_conforming_task() const;
   TimePoint get_bulk_start_time() const;
   bool has_durable_waiter() const;

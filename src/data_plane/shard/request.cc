@@ -62,7 +62,7 @@ void Request::enqueue(Duration request_cost, std::uint32_t request_block_count) 
   if (header_.type == MessageType::kRead || is_replicated || is_view_change) grant_priority();
   if (priority == qos::Priority::kBulk && is_ordered_change(header_.type))
     ++get_member().queued_bulk_change_count;
-  get_context().dispatcher.enqueue(flow, *this);
+  get_context().dispatcher.start_or_enqueue(flow, *this);
 }
 
 void Request::grant_priority() {

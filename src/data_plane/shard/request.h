@@ -30,7 +30,8 @@ class Request : public Task, public QueuedRequest {
   [[nodiscard]] bool admit(bool is_valid, std::uint32_t credit);
   // Sets the priority that the request claims, if it conforms.
   void grant_priority();
-  // Waits for the scheduler, and then calls execute() if check_member() still passes.
+  // Waits for the scheduler, and then calls execute() if check_member() still passes. The request
+  // may have been destroyed on return.
   void enqueue(Duration request_cost, std::uint32_t request_block_count);
   virtual void execute() {}
 

@@ -31,6 +31,10 @@ class SelectableScheduler final : public Scheduler {
     textbook_->enqueue(flow, request, now);
   }
 
+  bool try_dispatch_on_arrival(Flow& flow, ScheduledRequest& request, TimePoint now) override {
+    return !textbook_ && Scheduler::try_dispatch_on_arrival(flow, request, now);
+  }
+
   void cancel(Flow& flow, ScheduledRequest& request, TimePoint now) override {
     flow.is_empty() ? textbook_->cancel(flow, request, now) : Scheduler::cancel(flow, request, now);
   }
@@ -43,6 +47,10 @@ class SelectableScheduler final : public Scheduler {
   TimePoint get_next_dispatch_time(Phase last_phase = Phase::kWeight) const override {
     const TimePoint time = Scheduler::get_next_dispatch_time(last_phase);
     return textbook_ ? std::min(time, textbook_->get_next_dispatch_time(last_phase)) : time;
+  }
+
+  bool is_idle() const override {
+    return Scheduler::is_idle() && (!textbook_ || textbook_->is_empty());
   }
 
  private:
