@@ -20,16 +20,12 @@ void ReadRequest::start(const wire::Frame& frame) {
   }
   const bool is_valid =
       header_.type == MessageType::kRead ? parse_range(frame) : parse_block_indexes(frame);
-  if (!admit(is_valid, read_.block_count)) return;
-  if (read_.block_count > 0) return enqueue(get_context().get_read_cost(read_), read_.block_count);
-  grant_priority();
-  get_context().charge_epoch_check(get_flow());
-  finish_with_status(Result::kOk);
+  if (admit(is_valid, read_.block_count))
+    enqueue(get_context().get_read_cost(read_), read_.block_count);
 }
 
 bool ReadRequest::parse_range(const wire::Frame& frame) {
   const auto range = wire::read_body<wire::ReadRequest>(frame);
-  if (range && range->block_count == 0) return true;
   if (!range || !wire::is_valid_extent({Sequence{1}, range->first_block, range->block_count},
                                        session_->stripe_block_count)) {
     return false;

@@ -31,12 +31,7 @@ wire::Result Request::check_member() const {
 }
 
 bool Request::admit(bool is_valid, std::uint32_t credit) {
-  if (!wire::is_pull(header_.type))
-    get_member().volume->holder_request_time = get_context().timers.get_time();
-  if (header_.priority != qos::Priority::kBulk && header_.slack_us > 0) {
-    get_context().dispatcher.get_cost_estimator().record_overhead(
-        std::exchange(header_.slack_us, 0) * 1us, header_.priority);
-  }
+  session_->record_arrival(header_);
   credit = std::max(credit, 1U);
   if (is_valid && get_context().members.take_credit(get_member(), credit)) {
     credit_ = credit;
@@ -66,9 +61,7 @@ void Request::enqueue(Duration request_cost, std::uint32_t request_block_count) 
 }
 
 void Request::grant_priority() {
-  is_conforming_ = header_.priority != qos::Priority::kBulk &&
-                   get_member().volume->arrival_curve.record_request(
-                       block_count, /*is_small=*/false, get_context().timers.get_time());
+  is_conforming_ = session_->check_conformance(header_, block_count);
   const bool is_change = is_ordered_change(header_.type);
   const bool is_small = block_count <= qos::ArrivalCurve::kSmallBlockCountMax;
   if (is_conforming_ && is_change && is_small) promote_throttled_changes();

@@ -28,8 +28,6 @@ class Request : public Task, public QueuedRequest {
 
   // Returns false after finishing the request, if it is malformed or its member has no credit.
   [[nodiscard]] bool admit(bool is_valid, std::uint32_t credit);
-  // Sets the priority that the request claims, if it conforms.
-  void grant_priority();
   // Waits for the scheduler, and then calls execute() if check_member() still passes. The request
   // may have been destroyed on return.
   void enqueue(Duration request_cost, std::uint32_t request_block_count);
@@ -45,6 +43,8 @@ class Request : public Task, public QueuedRequest {
  private:
   void start_work() final;
   bool is_write() const final;
+  // Sets the priority that the request claims, if it conforms.
+  void grant_priority();
   void promote_throttled_changes();
   void record_phase();
   void leave_queue();

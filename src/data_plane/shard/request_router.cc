@@ -41,15 +41,22 @@ Result apply_header(Session& session, const wire::FrameHeader& header) {
   return Result::kOk;
 }
 
+// Returns false after refusing the request.
+bool accept_header(Session& session, const wire::FrameHeader& header) {
+  const Result result = apply_header(session, header);
+  if (result != Result::kOk) session.send_status(header, result);
+  return result == Result::kOk;
+}
+
 template <typename T>
 bool start_request(RequestPool<T>& pool, Session& session, const wire::Frame& frame) {
-  const Result result = apply_header(session, frame.header);
-  if (result == Result::kOk) {
-    pool.start_request(session, frame);
-  } else {
-    session.send_status(frame.header, result);
-  }
+  if (accept_header(session, frame.header)) pool.start_request(session, frame);
   return true;
+}
+
+bool is_epoch_check(const wire::Frame& frame) {
+  const auto range = wire::read_body<wire::ReadRequest>(frame);
+  return range && range->block_count == 0;
 }
 
 }  // namespace
@@ -61,6 +68,9 @@ bool RequestRouter::route(Session& session, const wire::Frame& frame) {
     case MessageType::kForward:
       return start_request(writes_, session, frame);
     case MessageType::kRead:
+      if (!is_epoch_check(frame)) return start_request(reads_, session, frame);
+      if (accept_header(session, frame.header)) session.answer_epoch_check(frame.header);
+      return true;
     case MessageType::kReadTail:
     case MessageType::kPullBlocks:
       return start_request(reads_, session, frame);

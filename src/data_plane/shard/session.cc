@@ -14,6 +14,30 @@ std::uint8_t get_trim_flags(const store::StoreUsage& usage, const HostedMember& 
 
 }  // namespace
 
+void Session::record_arrival(wire::FrameHeader& header) const {
+  if (!wire::is_pull(header.type)) member->volume->holder_request_time = context.timers.get_time();
+  if (header.priority != qos::Priority::kBulk && header.slack_us > 0) {
+    context.dispatcher.get_cost_estimator().record_overhead(std::exchange(header.slack_us, 0) * 1us,
+                                                            header.priority);
+  }
+}
+
+bool Session::check_conformance(const wire::FrameHeader& header, std::uint32_t block_count) const {
+  return header.priority != qos::Priority::kBulk &&
+         member->volume->arrival_curve.record_request(block_count, /*is_small=*/false,
+                                                      context.timers.get_time());
+}
+
+void Session::answer_epoch_check(wire::FrameHeader header) const {
+  record_arrival(header);
+  const qos::Priority priority =
+      check_conformance(header, 1) ? header.priority : qos::Priority::kBulk;
+  connection->record_request_priority(priority);
+  context.charge_epoch_check(member->volume->flow);
+  copy_member_state(header);
+  send_reply(header, wire::Result::kOk, {}, {}, {}, priority);
+}
+
 void Session::copy_member_state(wire::FrameHeader& header) const {
   const MemberState state = has_member() ? member->get_protocol().get_state() : MemberState{};
   header.settled_through = state.settled_through;

@@ -20,6 +20,14 @@ struct Session : boost::intrusive_ref_counter<Session, boost::thread_unsafe_coun
 
   void close() { connection = nullptr; }
 
+  // These three require has_member().
+  // Records what any request tells of its holder, and takes the overhead out of `header`.
+  void record_arrival(wire::FrameHeader& header) const;
+  // Charges a request to its volume's arrival curve, and returns whether it conforms as it claims.
+  bool check_conformance(const wire::FrameHeader& header, std::uint32_t block_count) const;
+  // Answers a read of no blocks. It holds nothing, so it needs neither credit nor the scheduler.
+  void answer_epoch_check(wire::FrameHeader header) const;
+
   // Stores the member's settled_through and delta_base in `header`.
   void copy_member_state(wire::FrameHeader& header) const;
   // Answers the request of `header`, with the member state that `header` holds.
