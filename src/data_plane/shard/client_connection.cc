@@ -35,10 +35,7 @@ ClientConnection::ClientConnection(ShardContext& context, RequestRouter& router,
                           context.timers.get_time() + kAuthenticationTimeout);
 }
 
-ClientConnection::~ClientConnection() {
-  --context_.statistics.connection_count;
-  for (const auto& [channel_id, session] : sessions_) session->connection = nullptr;
-}
+ClientConnection::~ClientConnection() { --context_.statistics.connection_count; }
 
 void ClientConnection::on_disconnect() {
   for (Handshake& handshake : handshakes_) context_.dispatcher.release(handshake);
@@ -59,36 +56,35 @@ bool ClientConnection::on_frame(const wire::Frame& frame) {
     case MessageType::kOpen:
       return handle_open(frame);
     case MessageType::kClose:
-      close_session(frame.header.channel_id);
+      sessions_.close_session(frame.header.channel_id);
       return true;
     default:
+      Session* const session = sessions_.find_session(frame.header.channel_id);
       if (frame.header.priority == qos::Priority::kBulk) {
         ping_sender_ = {};  // Bulk connections also ping to measure congestion.
       } else {
         context_.get_ping_budget(*this).record_conforming_request(ping_sender_);
         request_rate_.record_request(context_.timers.get_time());
       }
-      const auto entry = sessions_.find(frame.header.channel_id);
-      return router_.route(entry == sessions_.end() ? *default_session_ : *entry->second, frame);
+      return router_.route(session == nullptr ? *default_session_ : *session, frame);
   }
 }
 
 bool ClientConnection::handle_open(const wire::Frame& frame) {
   const auto request = wire::read_body<wire::OpenRequest>(frame);
   if (!request) return false;
-  if (const auto entry = sessions_.find(frame.header.channel_id); entry != sessions_.end()) {
+  if (const SessionPointer session = sessions_.find_session(frame.header.channel_id)) {
     // A new capability must take effect before the requests that follow it.
-    const SessionPointer session = entry->second;
     if (!session->member) return false;
     open_session(*session, frame.header, *request);
   } else if (handshakes_.size() == kQueuedHandshakeCountMax ||
-             sessions_.size() == kSessionCountMax) {
+             sessions_.get_size() == kSessionCountMax) {
     default_session_->send_reply(frame.header, Result::kBusy);
   } else {
     Handshake& handshake = handshakes_.emplace_back();
     handshake.connection = this;
-    handshake.session = sessions_[frame.header.channel_id] =
-        new Session(context_, *this, request_rate_);
+    handshake.session = new Session(context_, *this, request_rate_);
+    sessions_.add_session(frame.header.channel_id, handshake.session);
     handshake.header = frame.header;
     handshake.request = *request;
     handshake.cost = kHandshakeCost;
@@ -110,7 +106,7 @@ void ClientConnection::open_session(Session& session, const wire::FrameHeader& h
                                     const wire::OpenRequest& request) {
   const Result result = authorize(session, request);
   session.send_status(header, result);
-  if (result != Result::kOk) close_session(header.channel_id);
+  if (result != Result::kOk) sessions_.close_session(header.channel_id);
 }
 
 Result ClientConnection::authorize(Session& session, const wire::OpenRequest& request) {
@@ -135,10 +131,6 @@ Result ClientConnection::authorize(Session& session, const wire::OpenRequest& re
       std::max<std::uint64_t>(1, StripeLayout{capability.stripe_count}.count_stripe_blocks(
                                      capability.stripe_index, capability.volume_block_count));
   return Result::kOk;
-}
-
-void ClientConnection::close_session(std::uint32_t channel_id) {
-  if (const auto entry = sessions_.extract(channel_id)) entry.mapped()->close();
 }
 
 }  // namespace keel::shard

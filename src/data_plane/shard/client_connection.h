@@ -1,11 +1,10 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <functional>
 #include <list>
 
 #include "data_plane/shard/request_router.h"
+#include "data_plane/shard/session_table.h"
 
 namespace keel::shard {
 
@@ -38,14 +37,13 @@ class ClientConnection final : public transport::Connection {
   void open_session(Session& session, const wire::FrameHeader& header,
                     const wire::OpenRequest& request);
   wire::Result authorize(Session& session, const wire::OpenRequest& request);
-  void close_session(std::uint32_t channel_id);
 
   ShardContext& context_;
   RequestRouter& router_;
   const wire::Challenge challenge_;
   const std::function<void()> on_close_;
   PingBudget::RequestRate request_rate_;
-  absl::flat_hash_map<std::uint32_t, SessionPointer> sessions_;
+  SessionTable sessions_;
   // Answers pings, and requests on channels that do not exist.
   const SessionPointer default_session_;
   std::list<Handshake> handshakes_;

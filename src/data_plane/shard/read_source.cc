@@ -10,7 +10,7 @@ using wire::Result;
 
 Result ReadSource::select_member(const Session& session, const wire::FrameHeader& header,
                                  Sequence repair_layer) {
-  member_ = session.member;
+  member_ = session.member.get();
   if (wire::is_pull(header.type)) {
     if (repair_layer != Sequence{}) select_repair_source(session, repair_layer);
     return Result::kOk;
@@ -26,7 +26,8 @@ Result ReadSource::select_member(const Session& session, const wire::FrameHeader
 
   store::MemberStore* const parent = find_parent_member(session.context.store, own_store);
   if (parent == nullptr) return Result::kBehind;
-  member_ = session.context.members.find_member(parent->get_record().member_id);
+  parent_ = session.context.members.find_member(parent->get_record().member_id);
+  member_ = parent_.get();
   origin_sequence_ = own_store.get_record().origin.sequence;
   // The snapshot is complete, even if its holder never told this member.
   parent->settle(origin_sequence_);
@@ -49,7 +50,8 @@ void ReadSource::select_repair_source(const Session& session, Sequence repair_la
   if (parent == nullptr) return;
   parent->settle(origin_sequence);
   if (parent->select_snapshot(origin_sequence).sequence != origin_sequence) return;
-  member_ = session.context.members.find_member(parent->get_record().member_id);
+  parent_ = session.context.members.find_member(parent->get_record().member_id);
+  member_ = parent_.get();
   origin_sequence_ = origin_sequence;
 }
 

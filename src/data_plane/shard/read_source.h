@@ -38,7 +38,8 @@ class ReadSource {
   bool is_parent() const { return origin_sequence_ != Sequence{}; }
   void select_repair_source(const Session& session, Sequence repair_layer);
 
-  std::shared_ptr<HostedMember> member_;
+  HostedMember* member_ = nullptr;  // The session's, or parent_.
+  std::shared_ptr<HostedMember> parent_;
   bool is_partial_ = false;
   Sequence origin_sequence_{};   // Zero unless member_ is the parent's.
   Sequence complete_through_{};  // At the start of the operation.

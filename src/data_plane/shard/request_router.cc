@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "common/base/prefetch.h"
-
 namespace keel::shard {
 namespace {
 
@@ -17,11 +15,7 @@ bool is_permitted(const Session& session, const wire::FrameHeader& header) {
 }
 
 Result apply_header(Session& session, const wire::FrameHeader& header) {
-  prefetch_object(session);
-  if (session.member) prefetch_object(*session.member);
   if (!session.has_member()) return Result::kUnknownMember;
-  prefetch_object(*session.member->volume);
-  session.member->get_store().prefetch_state();
   if (!is_permitted(session, header)) return Result::kDenied;
   const LeaseEpoch lease_epoch = session.capability.lease_epoch;
   if (get_epoch(header.view_id) != lease_epoch ||
@@ -50,6 +44,7 @@ bool accept_header(Session& session, const wire::FrameHeader& header) {
 
 template <typename T>
 bool start_request(RequestPool<T>& pool, Session& session, const wire::Frame& frame) {
+  if (session.has_member()) session.member->get_store().prefetch_state();
   if (accept_header(session, frame.header)) pool.start_request(session, frame);
   return true;
 }
