@@ -27,8 +27,11 @@ class PollingEngine final : public Engine {
   bool poll(TimePoint now) override {
     context_.poll_gaps.record_gap(now - context_.core.get_time());
     bool has_worked = context_.core.run_timers(now);
-    while (!context_.woken_pipelines.empty())
-      take_front(context_.woken_pipelines).schedule_next_slice();
+    while (!context_.woken_pipelines.empty()) {
+      RequestPipeline& pipeline = take_front(context_.woken_pipelines);
+      context_.woken_pipelines.empty() ? pipeline.issue_or_schedule_slice()
+                                       : pipeline.schedule_next_slice();
+    }
     has_worked |= run_holders();
     schedule_issue_job();
     return context_.core.run_jobs() || has_worked;
@@ -45,7 +48,7 @@ class PollingEngine final : public Engine {
   void schedule_issue_job() {
     const TimePoint now = context_.core.get_time();
     // Conforming requests that wait for overdue reservations lend the job their priority.
-    if (context_.scheduler.get_next_dispatch_time() <= now)
+    if (!context_.scheduler.is_idle() && context_.scheduler.get_next_dispatch_time() <= now)
       context_.core.schedule(issue_job_, context_.scheduler.get_waiting_priority());
   }
 

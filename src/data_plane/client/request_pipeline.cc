@@ -388,20 +388,25 @@ bool RequestPipeline::has_filled_burst_window() const {
   return issued_request_count_ >= window;
 }
 
-void RequestPipeline::schedule_next_slice() {
+// Returns whether the next slice has passed the submission gate, and so must enter the scheduler.
+bool RequestPipeline::prepare_next_slice() {
   record_arrivals();
-  if (is_scheduled_ || queued_.empty()) return;
+  if (is_scheduled_ || queued_.empty()) return false;
   overtake_large_request();
-  if (has_filled_windows(1) && !overtake_blocked_writes()) return;
-  if (must_leave_room_for_small_requests()) return;
+  if (has_filled_windows(1) && !overtake_blocked_writes()) return false;
+  if (must_leave_room_for_small_requests()) return false;
   const TimePoint now = context_.timers.get_time();
+  const auto wait_until = [this](TimePoint time) {
+    context_.timers.schedule(submission_timer_, time);
+    return false;
+  };
   if (const TimePoint due_time = reservation_meter_.get_due_time();
       now < due_time && must_wait_for_network())
-    return context_.timers.schedule(submission_timer_, due_time);
+    return wait_until(due_time);
   // Requests for a stalled stripe must not hold the window for long.
   if (const TimePoint deadline = queued_.front().timeline.arrival_time + kShortWindowDelayMax;
       now < deadline && has_filled_burst_window())
-    return context_.timers.schedule(submission_timer_, deadline);
+    return wait_until(deadline);
   slice_bytes_max_ = queued_.front().is_conforming || is_small(queued_.front().request)
                          ? kChunkBytes
                          : congestion_window_.get_slice_block_count() * kBlockBytes;
@@ -409,7 +414,7 @@ void RequestPipeline::schedule_next_slice() {
   const TimePoint release_time =
       submission_gate_.get_release_time(slice.request_count, slice.transfer_bytes);
   accounting_.set_gate_closed(release_time > now);
-  if (release_time > now) return context_.timers.schedule(submission_timer_, release_time);
+  if (release_time > now) return wait_until(release_time);
   submission_gate_.charge(slice.request_count, slice.transfer_bytes, now);
 
   const Request& request = queued_.front().request;
@@ -419,6 +424,20 @@ void RequestPipeline::schedule_next_slice() {
          block_count * (request.operation == Operation::kRead ? kReadBlockCost : kWriteBlockCost);
   priority = queued_.front().is_conforming ? tier_priority_ : qos::Priority::kBulk;
   is_scheduled_ = true;
+  return true;
+}
+
+void RequestPipeline::schedule_next_slice() {
+  if (prepare_next_slice()) context_.scheduler.enqueue(flow_, *this, context_.timers.get_time());
+}
+
+void RequestPipeline::issue_or_schedule_slice() {
+  if (!prepare_next_slice()) return;
+  const TimePoint now = context_.timers.get_time();
+  if (queued_request_count_ == 1 && is_budgeted(queued_.front()) && context_.scheduler.is_idle() &&
+      context_.core.may_run_at_once(priority) &&
+      context_.scheduler.try_dispatch_on_arrival(flow_, *this, now))
+    return issue_slice();
   context_.scheduler.enqueue(flow_, *this, now);
 }
 
@@ -458,7 +477,7 @@ void RequestPipeline::issue_slice() {
     queued_budgeted_count_ -= is_budgeted(pending);
     ++issued_request_count_;
   }
-  schedule_next_slice();
+  if (!queued_.empty()) schedule_next_slice();
 }
 
 void RequestPipeline::on_piece_sent() {

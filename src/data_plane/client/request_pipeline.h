@@ -61,6 +61,8 @@ class RequestPipeline final : public qos::ScheduledRequest,
 
   // Enters the scheduler if the first request can proceed.
   void schedule_next_slice();
+  // Likewise, but issues a lone conforming request at once if nothing else on the core waits.
+  void issue_or_schedule_slice();
   // Called when the scheduler dispatches the pipeline.
   void issue_slice();
 
@@ -85,6 +87,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   void end_burst();
   bool has_filled_burst_window() const;
   bool has_filled_windows(unsigned window_count) const;
+  bool prepare_next_slice();
   bool move_to_front(PendingRequest& pending);
   bool overtake_blocked_writes();
   void overtake_large_request();

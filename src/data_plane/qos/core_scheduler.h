@@ -57,6 +57,11 @@ class CoreScheduler final : public io::Poller {
   // Has `job` run one step, unless it is already scheduled to do so sooner.
   void schedule(Job& job, Priority priority, Duration delay = {});
 
+  // Returns whether a job of `priority` would be the next to run, so that its work needs no job.
+  bool may_run_at_once(Priority priority) const {
+    return jobs_.empty() && bursts_.get_release_time(priority) <= get_time();
+  }
+
   // Keeps steps short for a while, because a request may arrive that must not wait.
   void request_short_steps() { short_steps_end_ = get_time() + kShortStepsDuration; }
   bool has_short_steps() const { return get_time() < short_steps_end_; }
