@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <numeric>
 
+#include "common/base/prefetch.h"
 #include "common/base/time.h"
 
 namespace keel {
@@ -34,6 +35,12 @@ class LatencyHistogram {
     ++bucket_counts_[get_bucket_index(sample)];
     ++sample_count_;
     maximum_ = std::max(maximum_, sample);
+  }
+
+  // Starts to load what recording a sample near `sample` changes.
+  [[gnu::always_inline]] void prefetch_bucket(Duration sample) const {
+    prefetch_hot_members(*this, bucket_counts_);
+    prefetch_bytes(&bucket_counts_[get_bucket_index(sample)], sizeof(BucketCount));
   }
 
   void merge(const LatencyHistogram& other) {

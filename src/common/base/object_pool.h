@@ -5,7 +5,8 @@
 #include <deque>
 #include <optional>
 #include <utility>
-#include <vector>
+
+#include "common/base/prefetch.h"
 
 namespace keel {
 
@@ -15,12 +16,16 @@ namespace keel {
 template <typename T>
 class ObjectPool {
  public:
+  // Starts to load the storage that the next create() uses.
+  void prefetch_next() const {
+    if (free_slot_ != nullptr) prefetch_object(*free_slot_);
+  }
+
   template <typename... Arguments>
   T& create(Arguments&&... arguments) {
-    if (free_slots_.empty()) free_slots_.push_back(&slots_.emplace_back());
-    Slot& slot = *free_slots_.back();
-    free_slots_.pop_back();
+    Slot& slot = free_slot_ == nullptr ? slots_.emplace_back() : *free_slot_;
     ASAN_UNPOISON_MEMORY_REGION(&slot, sizeof(slot));
+    free_slot_ = slot.next_free;
     return slot.emplace(slot, std::forward<Arguments>(arguments)...);
   }
 
@@ -28,8 +33,8 @@ class ObjectPool {
   void destroy(T& object) {
     Slot& slot = static_cast<Entry&>(object).slot;
     slot.reset();
+    slot.next_free = std::exchange(free_slot_, &slot);
     ASAN_POISON_MEMORY_REGION(&slot, sizeof(slot));
-    free_slots_.push_back(&slot);
   }
 
  private:
@@ -42,10 +47,11 @@ class ObjectPool {
   };
   struct Slot : std::optional<Entry> {
     ~Slot() { ASAN_UNPOISON_MEMORY_REGION(this, sizeof(*this)); }
+    Slot* next_free = nullptr;
   };
 
+  Slot* free_slot_ = nullptr;  // The one that was freed last.
   std::deque<Slot> slots_;
-  std::vector<Slot*> free_slots_;
 };
 
 }  // namespace keel

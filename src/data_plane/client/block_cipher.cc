@@ -6,9 +6,13 @@
 
 #include "common/base/assert.h"
 #include "common/base/geometry.h"
+#include "common/base/prefetch.h"
 
 namespace keel::client {
 namespace {
+
+// The size of an XTS handle in libgcrypt 1.10. Any other size only makes prefetching less useful.
+constexpr std::size_t kHandleBytes = 3 << 10;
 
 gcry_cipher_hd_t open_cipher() {
   initialize_cipher_library();
@@ -27,6 +31,8 @@ void initialize_cipher_library() {
 BlockCipher::BlockCipher(const wire::VolumeKey& key) : handle_(open_cipher(), gcry_cipher_close) {
   KEEL_ASSERT(gcry_cipher_setkey(handle_.get(), key.data(), key.size()) == 0);
 }
+
+void BlockCipher::prefetch() const { prefetch_bytes(handle_.get(), kHandleBytes); }
 
 void BlockCipher::encrypt(std::uint64_t volume_block, const std::byte* source,
                           std::byte* destination) {

@@ -21,6 +21,8 @@ class BlockCipher {
  public:
   explicit BlockCipher(const wire::VolumeKey& key);
 
+  // Starts to load the key schedules.
+  void prefetch() const;
   void encrypt(std::uint64_t volume_block, const std::byte* source, std::byte* destination);
   void decrypt(std::uint64_t volume_block, const std::byte* source, std::byte* destination);
 

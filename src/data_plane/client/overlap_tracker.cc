@@ -26,8 +26,17 @@ std::uint64_t count_chunks(const Piece& piece) {
 }  // namespace
 
 Duration OverlapTracker::add(Piece& piece) {
-  const std::uint64_t previous_count = comparison_count_;
   piece.number = ++piece_count_;
+  if (piece_count_ == removed_count_ + 1) {
+    lone_piece_.push_back(piece);
+    piece.start();
+    return {};
+  }
+  if (!lone_piece_.empty()) {
+    Piece& earlier = take_front(lone_piece_);
+    get_list(earlier).push_back(earlier);
+  }
+  const std::uint64_t previous_count = comparison_count_;
   get_list(piece).push_back(piece);
   Piece* const conflict = find_last_conflict(piece);
   if (conflict == nullptr) {
@@ -42,6 +51,7 @@ Duration OverlapTracker::add(Piece& piece) {
 }
 
 void OverlapTracker::remove(Piece& piece) {
+  ++removed_count_;
   piece.ListNode<OverlapTag>::unlink();
   while (!piece.waiters.empty()) wake_piece(static_cast<Piece&>(piece.waiters.front()));
 }

@@ -34,11 +34,15 @@ class OverlapTracker {
   // Returns the latest of the earlier pieces that `piece` conflicts with, or null.
   Piece* find_last_conflict(Piece& piece);
 
+  std::uint64_t piece_count_ = 0;
+  std::uint64_t removed_count_ = 0;
+  // A piece that is alone has no conflict, and enters its list only when another one is added.
+  PieceList lone_piece_;
+
   qos::CoreScheduler& core_;
   qos::Job resume_job_{[this] { return resume_pieces(); }};
   replication::OperationList woken_pieces_;
   const std::uint32_t stripe_bucket_count_;
-  std::uint64_t piece_count_ = 0;
   std::uint64_t comparison_count_ = 0;
   // Each list is in the order of submission, and belongs to one stripe. So a request for all
   // stripes is compared with each other piece at most once.

@@ -114,8 +114,7 @@ Slice get_next_slice(const PendingRequest& pending, std::uint32_t slice_bytes_ma
 }  // namespace
 
 RequestPipeline::RequestPipeline(EngineContext& context, const wire::Lease& lease,
-                                 const VolumeOptions& options,
-                                 std::deque<replication::Holder>& holders,
+                                 const VolumeOptions& options, Holders& holders,
                                  VolumeAccounting& accounting)
     : PieceOwner(lease, context.buffer_pool),
       context_(context),
@@ -127,9 +126,7 @@ RequestPipeline::RequestPipeline(EngineContext& context, const wire::Lease& leas
       size_bytes_(lease.size_bytes),
       active_block_count_max_(2 * wire::kCreditWindowMax * layout.stripe_count),
       submission_gate_(lease.stripes.front().capability.qos, qos::CapGate::kSubmissionBurst),
-      submission_timer_([this] { schedule_next_slice(); }),
-      completion_gate_(lease.stripes.front().capability.qos, qos::CapGate::kCompletionBurst),
-      completion_timer_([this] { release_completions(); }) {
+      completion_gate_(lease.stripes.front().capability.qos, qos::CapGate::kCompletionBurst) {
   set_settings(lease.stripes.front().capability.qos);
 }
 
@@ -185,7 +182,19 @@ void RequestPipeline::set_writes_blocked(bool are_writes_blocked) {
   if (are_writes_blocked) link_once(context_.woken_pipelines, *this);
 }
 
+// An idle volume's state has usually left the cache. These misses overlap, and those of what the
+// reply needs pass while the request is in flight. See journal/short-path.md.
+void RequestPipeline::prefetch_cold_state(const Request& request) const {
+  prefetch_object(context_);
+  prefetch_object(holders_[request.offset_bytes / kChunkBytes % layout.stripe_count]);
+  context_.requests.prefetch_next();
+  context_.pieces.prefetch_next();
+  cipher.prefetch();
+  accounting_.prefetch_histogram(request.operation);
+}
+
 Status RequestPipeline::submit(Request& request) {
+  if (request_count_ == 0) prefetch_cold_state(request);
   if (!is_valid(request)) return {StatusCode::kInvalidArgument};
   if (const Status status = check_backlog(request); !status.is_ok()) {
     accounting_.record_busy();

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <optional>
 
+#include "common/base/fixed_vector.h"
 #include "data_plane/client/backlog_limit.h"
 #include "data_plane/client/batching_slack.h"
 #include "data_plane/client/congestion_window.h"
@@ -16,6 +16,8 @@
 
 namespace keel::client {
 
+using Holders = FixedVector<replication::Holder>;  // By stripe.
+
 // The path of one volume's requests through the client:
 //
 //   queue -> submission gate -> the core's scheduler -> pieces -> holders -> completion gate
@@ -27,7 +29,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
                               public PieceOwner {
  public:
   RequestPipeline(EngineContext& context, const wire::Lease& lease, const VolumeOptions& options,
-                  std::deque<replication::Holder>& holders, VolumeAccounting& accounting);
+                  Holders& holders, VolumeAccounting& accounting);
   ~RequestPipeline() override;
 
   std::uint64_t get_size_bytes() const final { return size_bytes_; }
@@ -41,6 +43,10 @@ class RequestPipeline final : public qos::ScheduledRequest,
   // While writes wait for space indefinitely, other requests may overtake them.
   void set_writes_blocked(bool are_writes_blocked);
 
+  [[gnu::always_inline]] void prefetch() const {
+    prefetch_hot_members(*this, overlaps_);
+    prefetch_bytes(&overlaps_, kCacheLineBytes + 1);
+  }
   Status submit(Request& request);
   std::uint32_t get_request_count() const { return request_count_; }
   std::uint64_t get_overlap_comparison_count() const { return overlaps_.get_comparison_count(); }
@@ -76,6 +82,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   void on_piece_sent() override;
   void on_piece_completion(Piece& piece) override;
 
+  void prefetch_cold_state(const Request& request) const;
   void apply_reservation();
   bool is_valid(const Request& request) const;
   const wire::BaseSnapshot* find_base_snapshot(const Request& request) const;
@@ -104,7 +111,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   void discard_pieces();
 
   EngineContext& context_;
-  std::deque<replication::Holder>& holders_;
+  Holders& holders_;
   VolumeAccounting& accounting_;
   const VolumeOptions options_;
   const bool is_read_only_;
@@ -132,7 +139,6 @@ class RequestPipeline final : public qos::ScheduledRequest,
   qos::Settings settings_;
   std::uint64_t reservation_iops_max_ = UINT64_MAX;
   qos::CapGate submission_gate_;
-  Timer submission_timer_;
   qos::Flow flow_;
   qos::ArrivalCurve arrival_curve_;
   qos::Priority tier_priority_{};
@@ -152,14 +158,17 @@ class RequestPipeline final : public qos::ScheduledRequest,
 
   IntrusiveList<Piece, Piece> active_pieces_;
   std::uint32_t active_block_count_ = 0;
-  OverlapTracker overlaps_{context_.core, layout.stripe_count};
   Duration uncharged_search_cost_{};  // The next slice pays for it.
-  qos::Job merge_job_{[this] { return merge_listings(); }};
 
   qos::CapGate completion_gate_;
   Duration excluded_stall_time_{};
-  Timer completion_timer_;
   Timer* idle_timer_ = nullptr;
+
+  // Of this member and the later ones, a lone request uses only the first bytes.
+  OverlapTracker overlaps_{context_.core, layout.stripe_count};
+  Timer submission_timer_{[this] { schedule_next_slice(); }};
+  Timer completion_timer_{[this] { release_completions(); }};
+  qos::Job merge_job_{[this] { return merge_listings(); }};
   Timer* mark_timer_ = nullptr;
   std::uint32_t marked_request_count_ = 0;
 };

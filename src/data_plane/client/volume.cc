@@ -31,6 +31,7 @@ using replication::Holder;
 LeasedVolume::LeasedVolume(EngineContext& context, const wire::Lease& lease,
                            const VolumeOptions& options, VolumeObserver& observer)
     : context_(context),
+      holders_(lease.stripes.size()),
       observer_(observer),
       holder_name_(lease.holder),
       timer_([this] { advance_state(); }),
@@ -99,6 +100,9 @@ void LeasedVolume::resume(const wire::Lease& lease) {
 }
 
 Status LeasedVolume::submit(Request& request) {
+  prefetch_hot_members(*this, holder_name_);
+  pipeline_.prefetch();
+  accounting_.prefetch();
   if (is_fenced_) return {StatusCode::kFenced};
   if (state_ == VolumeState::kDetaching || is_stopped()) return {StatusCode::kDetached};
   if (is_awaiting_takeover_) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 
 #include "data_plane/client/request_pipeline.h"
@@ -51,23 +50,26 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   // Returns whether the report changed.
   bool update_report();
 
+  // Each submission uses the members before holder_name_.
   EngineContext& context_;
-  VolumeObserver& observer_;
-  const std::string holder_name_;
-  Timer timer_;
-  replication::VolumeConfirmations confirmations_;
-  std::deque<replication::Holder> holders_;
-  VolumeAccounting accounting_;
-  RequestPipeline pipeline_;
-
   VolumeState state_ = VolumeState::kAttaching;
-  VolumeState notified_state_ = VolumeState::kAttaching;
   bool is_fenced_ = false;
   bool is_handover_requested_ = false;
   // From standby until the next takeover has completed. The other host may still write then, so a
   // request stays with its client, and ends with it.
   bool is_awaiting_takeover_ = false;
-  bool has_refused_request_ = false;        // In that time, and none was accepted since.
+  bool has_refused_request_ = false;                  // In that time, and none was accepted since.
+  std::optional<std::uint64_t> snapshot_size_bytes_;  // Set while its markers wait for writes.
+  replication::VolumeConfirmations confirmations_;
+  Holders holders_;
+  VolumeObserver& observer_;
+
+  const std::string holder_name_;
+  Timer timer_;
+  VolumeAccounting accounting_;
+  RequestPipeline pipeline_;
+
+  VolumeState notified_state_ = VolumeState::kAttaching;
   TimePoint handover_time_ = kImmediately;  // The earliest. kNever until step_handover sets it.
   TimePoint lease_request_time_ = kImmediately;  // The earliest.
   std::optional<wire::Suspension> suspension_;
@@ -75,8 +77,7 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   bool is_exclusive_ = false;                     // No previous holder can confirm a new read.
   Revision settings_revision_{};
   SnapshotId last_snapshot_id_{};
-  std::optional<std::uint64_t> snapshot_size_bytes_;  // Set while its markers wait for writes.
-  std::vector<std::uint64_t> granted_sizes_bytes_;    // By stripe.
+  std::vector<std::uint64_t> granted_sizes_bytes_;  // By stripe.
   Duration detach_timeout_{};
   std::optional<TimePoint> detach_deadline_;
   TimePoint fencing_query_time_ = kNever;  // kNever until step_fencing_query sets it.

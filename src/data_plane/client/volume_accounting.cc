@@ -86,7 +86,7 @@ void VolumeAccounting::record_completion(const Request& request, const RequestTi
   add_wrapping(totals_.times.failover, times.failover);
 
   ++totals_.request_count;
-  const Duration latency = now - timeline.arrival_time;
+  const Duration latency = last_latency_ = now - timeline.arrival_time;
   if (request.operation == Operation::kRead) {
     ++totals_.read_count;
     totals_.read_bytes += request.length_bytes;

@@ -32,6 +32,12 @@ class VolumeAccounting {
   Duration get_p99_budget() const { return p99_budget_; }
   void set_p99_budget(Duration budget) { p99_budget_ = budget; }
 
+  [[gnu::always_inline]] void prefetch() const { prefetch_hot_members(*this, interval_start_); }
+  // Starts to load what the completion of a request changes, if it takes as long as the last.
+  [[gnu::always_inline]] void prefetch_histogram(Operation operation) const {
+    (operation == Operation::kRead ? read_latency_ : write_latency_).prefetch_bucket(last_latency_);
+  }
+
   // Whether the submission gate holds back the first queued request, and with it all the others.
   void set_gate_closed(bool is_closed);
 
@@ -68,19 +74,20 @@ class VolumeAccounting {
   VolumeStatistics totals_;
   std::uint64_t arrival_count_ = 0;
   std::uint64_t service_count_ = 0;
+  Duration p99_budget_{};
+  Duration last_latency_{};
+  std::uint64_t budgeted_request_count_ = 0;  // Both count the present interval.
+  std::uint64_t slow_request_count_ = 0;
+  Timer interval_timer_{[this] { finish_interval(); }};
 
+  TimePoint interval_start_;  // The first member that prefetch() leaves out.
   // Intervals end at this offset into a second, so that a core does not finish all its volumes' at
   // once.
   const Duration interval_offset_;
-  Timer interval_timer_{[this] { finish_interval(); }};
-  TimePoint interval_start_;
   VolumeStatistics interval_start_totals_;
   Duration interval_start_gate_wait_{};
-  Duration p99_budget_{};
   IntervalHistogram read_latency_;
   IntervalHistogram write_latency_;
-  std::uint64_t budgeted_request_count_ = 0;
-  std::uint64_t slow_request_count_ = 0;
   absl::flat_hash_map<MemberId, MemberDelay> member_delays_;
 };
 
