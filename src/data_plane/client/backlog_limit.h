@@ -41,13 +41,14 @@ class BacklogLimit {
       accepted_tag_.charge(block_count, now - kLatencyTarget);
   }
 
-  // `backlog_block_count` includes the request itself. `latency` is that age, without the volume's
-  // own caps and up to kMediaTimeMax in the media.
-  void record_completion(std::uint64_t backlog_block_count, Duration latency, TimePoint now) {
+  // `backlog_block_count` includes the request's own `block_count`. `latency` is that age, without
+  // the volume's own caps and up to kMediaTimeMax in the media.
+  void record_completion(std::uint64_t backlog_block_count, Duration latency, TimePoint now,
+                         std::uint32_t block_count = 1) {
     // The estimate follows within about a quarter of a backlog, whatever the volume's rate is.
     // After a long gap, the means describe an earlier load.
     const double gap = (now - std::exchange(completion_time_, now)) / Time{kGrowthTime};
-    const double gain = gap >= 1 ? 1 : std::min(4.0 / backlog_block_count, kGainMax);
+    const double gain = gap >= 1 ? 1 : std::min(4.0 * block_count / backlog_block_count, kGainMax);
     mean_block_count_ += gain * (backlog_block_count - mean_block_count_);
     mean_latency_ += gain * (latency - mean_latency_);
     // A latency far below the target is mostly not queueing, and says little about the rate.

@@ -521,7 +521,8 @@ void RequestPipeline::update_backlog_limit(const PendingRequest& completed) {
   const Duration failover_time = completed.timeline.times.failover;
   const Duration age = std::max(estimate_queue_time(completed.timeline),
                                 are_writes_blocked_ ? Duration{} : get_backlog().queue_time);
-  backlog_limit_.record_completion(completed.backlog_block_count, age - failover_time, now);
+  backlog_limit_.record_completion(completed.backlog_block_count, age - failover_time, now,
+                                   count_blocks(layout, completed.request));
   if (&oldest != &completed.timeline) return;
   // A refusal would not shorten the wait for a program that polls rarely, but it would shorten a
   // queue in the shard or in the network.
