@@ -35,7 +35,7 @@ class AgedStore::Writer {
 
     std::vector<std::byte> root;
     append_bytes(root, get_object_bytes(RootHeader{.map_page_count = map_page_count,
-                                                   .bitmap_page_count = bitmap_pages.size(),
+                                                   .plane_page_count = bitmap_pages.size(),
                                                    .bucket_count = buckets.size()}));
     append_bytes(root, std::as_bytes(std::span{bitmap_pages}));
     for (const auto& bucket : buckets) append_bytes(root, get_object_bytes(write_chain(bucket)));
@@ -86,7 +86,7 @@ class AgedStore::Writer {
         boost::integer::mod_inverse<std::int64_t>(layout_.stride_, layout_.modulus_);
     std::vector<BlockPointer> pages;
     for (std::uint64_t address = 0, ordinal = 0; address < end_address;) {
-      std::array<std::uint64_t, kBlockBytes / sizeof(std::uint64_t)> words{};
+      Bitmap words{};
       for (std::uint64_t& word : words) {
         for (unsigned bit_index = 0; bit_index < 64; ++bit_index, ++address) {
           if (address < layout_.data_address_ || address >= end_address) continue;

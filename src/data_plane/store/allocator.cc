@@ -150,23 +150,6 @@ bool Allocator::free_retired(std::size_t count_max) {
   return !retired_.empty();
 }
 
-void Allocator::set_mapped(Address address) {
-  Region& region = *regions_[address / kRegionBlockCount];
-  region.mapped[address % kRegionBlockCount / kWordBits] |= get_bit(address);
-  region.is_dirty = true;
-}
-
-void Allocator::clear_mapped(Address address) {
-  const std::size_t word_index = address % kRegionBlockCount / kWordBits;
-  Region* region = address < end_address_ ? regions_[address / kRegionBlockCount].get() : nullptr;
-  if (region == nullptr || (region->mapped[word_index] & get_bit(address)) == 0) {
-    throw make_damage("a map points to address={}, which is not allocated to it", address);
-  }
-  region->mapped[word_index] &= ~get_bit(address);
-  region->is_dirty = true;
-  retire(address);
-}
-
 void Allocator::claim(Address address) {
   if (address < first_address_ || address >= io_queue_.get_block_count()) {
     throw make_damage("address={} is outside the data area [{}, {})", address, first_address_,
@@ -179,20 +162,18 @@ void Allocator::claim(Address address) {
   mark_used(address / kWordBits, get_bit(address));
 }
 
-void Allocator::load_region(std::size_t index, BlockPointer pointer, const Bitmap& mapped) {
+void Allocator::load_region(std::size_t index, const Bitmap& mapped) {
   extend(std::min<std::uint64_t>((index + 1) * kRegionBlockCount, io_queue_.get_block_count()));
   if (index >= regions_.size()) {
     throw make_damage("bitmap page {} is beyond the device's block_count={}", index, end_address_);
   }
-  Region& region = *regions_[index];
+  const Region& region = *regions_[index];
   for (std::size_t word_index = 0; word_index < kRegionWordCount; ++word_index) {
     if ((region.used[word_index] & mapped[word_index]) != 0) {
       throw make_damage("bitmap page {} names a block that is in use or outside the device", index);
     }
     mark_used(index * kRegionWordCount + word_index, mapped[word_index]);
   }
-  region.mapped = mapped;
-  region.pointer = pointer;
 }
 
 // The step comes out of the writable space at once, so it must leave most of the headroom.

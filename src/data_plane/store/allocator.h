@@ -13,24 +13,10 @@ namespace keel::store {
 
 // Allocates device blocks, grows the device, and accounts for free space.
 //
-// A block is *used* from its allocation until it may be overwritten. It is also *mapped* while a
-// map tree, or garbage detached from one, points to it. Only checkpoints change the mapped bits,
-// and only those are stored: recovery finds all other used blocks in the checkpoint and the log.
+// A block is *used* from its allocation until it may be overwritten. That is not stored: recovery
+// finds the used blocks in the reference counts, the checkpoint, the backlogs and the log.
 class Allocator {
  public:
-  static constexpr std::uint32_t kRegionWordCount = kBlockBytes / sizeof(std::uint64_t);
-  static constexpr std::uint32_t kRegionBlockCount = kBlockBytes * 8;
-  using Bitmap = std::array<std::uint64_t, kRegionWordCount>;
-
-  // The blocks that one bitmap page describes.
-  struct Region {
-    Bitmap used{};  // Also set for blocks that the allocator does not manage.
-    Bitmap mapped{};
-    std::uint32_t free_count = 0;
-    bool is_dirty = false;  // `mapped` differs from the page at `pointer`.
-    BlockPointer pointer;   // Without an address if no block is mapped.
-  };
-
   explicit Allocator(IoQueue& io_queue) : io_queue_(io_queue) {}
 
   // Must come first. Throws a Failure if the log's segments are invalid.
@@ -56,15 +42,16 @@ class Allocator {
   // Frees up to `count_max` retired blocks. Returns whether any remain.
   bool free_retired(std::size_t count_max);
 
-  void set_mapped(Address address);
-  // Also retires the block. Throws a Failure unless it is mapped.
-  void clear_mapped(Address address);
-  std::size_t get_region_count() const { return regions_.size(); }
-  Region& get_region(std::size_t index) { return *regions_[index]; }
-
   // For recovery. Both throw a Failure if a block is outside the data area or already used.
   void claim(Address address);
-  void load_region(std::size_t index, BlockPointer pointer, const Bitmap& mapped);
+  void load_region(std::size_t index, const Bitmap& mapped);
+  // Starts to load what claim(address) needs into the CPU's cache.
+  void prefetch_block(Address address) const {
+    if (address >= end_address_) return;
+    const Region& region = *regions_[address / kRegionBlockCount];
+    __builtin_prefetch(&get_word(region.used, address));
+    __builtin_prefetch(&region.free_count);
+  }
 
   // Withholds space from data, for staged writes and for copies of buckets.
   void adjust_reservation(std::int64_t block_count) { reserved_count_ += block_count; }
@@ -88,6 +75,13 @@ class Allocator {
   Duration get_write_delay() const;
 
  private:
+  static constexpr std::uint32_t kRegionWordCount = std::tuple_size_v<Bitmap>;
+
+  struct Region {
+    Bitmap used{};  // Also set for blocks that the allocator does not manage.
+    std::uint32_t free_count = 0;
+  };
+
   std::uint64_t get_used_count() const { return end_address_ - free_count_; }
   std::uint64_t& get_used_word(std::uint64_t word_index) {
     return regions_[word_index / kRegionWordCount]->used[word_index % kRegionWordCount];

@@ -1,91 +1,14 @@
 #include "data_plane/store/checkpoint_loader.h"
 
 #include <algorithm>
-#include <deque>
-#include <functional>
 #include <vector>
 
-#include "data_plane/store/codec.h"
+#include "data_plane/store/backlog_loader.h"
+#include "data_plane/store/page_loader.h"
+#include "data_plane/store/plane_loader.h"
 
 namespace keel::store {
 namespace {
-
-// Loads a list of pages in order, with several reads outstanding.
-class PageStream {
- public:
-  PageStream(PageCache& cache, std::span<const BlockPointer> pointers)
-      : cache_(cache), pointers_(pointers) {}
-
-  // The result has no page if the next pointer has no address.
-  PageCache::Pin take_next() {
-    for (; !pointers_.empty() && pages_.size() < kLoadCountMax; pointers_ = pointers_.subspan(1)) {
-      const BlockPointer pointer = pointers_.front();
-      pages_.push_back(pointer.address == 0 ? PageCache::Pin{}
-                                            : cache_.load_checkpoint_page(pointer));
-    }
-    PageCache::Pin page = std::move(pages_.front());
-    pages_.pop_front();
-    return page;
-  }
-
- private:
-  static constexpr std::size_t kLoadCountMax = 32;
-
-  PageCache& cache_;
-  std::span<const BlockPointer> pointers_;
-  std::deque<PageCache::Pin> pages_;
-};
-
-// Reads the chain at chain.head. Claiming each page also rejects a cycle.
-Task load_chain(Components& store, Chain& chain, std::vector<std::byte>& bytes) {
-  for (BlockPointer pointer = chain.head; pointer.address != 0;) {
-    store.allocator.claim(pointer.address);
-    chain.pages.push_back(pointer);
-    const PageCache::Pin page = store.cache.load_checkpoint_page(pointer);
-    while (!page.is_loaded()) co_await store.runner.wait();
-    Decoder decoder(page.get_bytes());
-    const auto header = decoder.read<ChainHeader>();
-    append_bytes(bytes, decoder.read_bytes(header.payload_bytes));
-    pointer = header.next;
-  }
-}
-
-// `count` is untrusted, so the result grows only with the bytes that exist.
-std::vector<BlockPointer> read_pointers(Decoder& decoder, std::uint64_t count) {
-  std::vector<BlockPointer> pointers;
-  while (pointers.size() < count) pointers.push_back(decoder.read<BlockPointer>());
-  return pointers;
-}
-
-// Claims each page that `pointers` names, and passes it to `use_page` with its index.
-Task load_pages(Components& store, const std::vector<BlockPointer>& pointers, unsigned cost_factor,
-                std::function<void(std::size_t, const PageCache::Pin&)> use_page) {
-  PageStream stream(store.cache, pointers);
-  for (std::size_t index = 0; index < pointers.size(); ++index) {
-    const PageCache::Pin page = stream.take_next();
-    if (!page.has_page()) continue;
-    while (!page.is_loaded()) co_await store.runner.wait();
-    store.allocator.claim(pointers[index].address);
-    use_page(index, page);
-    co_await store.runner.charge(cost_factor * kPageCost);
-  }
-}
-
-Task load_bitmap(Components& store, const std::vector<BlockPointer>& pointers) {
-  return load_pages(
-      store, pointers, /*cost_factor=*/2, [&](std::size_t index, const PageCache::Pin& page) {
-        store.allocator.load_region(index, pointers[index], page.get<Allocator::Bitmap>());
-      });
-}
-
-Task load_share_counts(Components& store, const std::vector<BlockPointer>& pointers) {
-  return load_pages(store, pointers, /*cost_factor=*/1,
-                    [&](std::size_t index, const PageCache::Pin& page) {
-                      store.share_counts.get_page(index) = {
-                          std::make_unique<ShareCounts::Counts>(page.get<ShareCounts::Counts>()),
-                          pointers[index]};
-                    });
-}
 
 void load_member(Components& store, Bucket& bucket, Decoder& decoder) {
   const auto header = decoder.read<MemberHeader>();
@@ -109,12 +32,11 @@ void load_member(Components& store, Bucket& bucket, Decoder& decoder) {
 }
 
 Task load_buckets(Components& store, const std::vector<BlockPointer>& heads) {
-  PageStream stream(store.cache, heads);
   std::vector<std::byte> bytes;
-  for (const BlockPointer& head : heads) {
-    const PageCache::Pin prefetched_head = stream.take_next();
+  for (std::size_t index = 0; index < heads.size(); ++index) {
+    prefetch_chains(store, heads, index);
     Bucket& bucket = store.directory.add_bucket();
-    bucket.chain.head = head;
+    bucket.chain.head = heads[index];
     bytes.clear();
     co_await load_chain(store, bucket.chain, bytes);
     for (Decoder decoder(bytes); !decoder.is_at_end();) {
@@ -136,12 +58,28 @@ Task load_checkpoint(Components& store) {
 
   Decoder decoder(bytes);
   const auto header = decoder.read<RootHeader>();
-  const std::vector<BlockPointer> bitmap_pages = read_pointers(decoder, header.bitmap_page_count);
-  const std::vector<BlockPointer> share_pages = read_pointers(decoder, header.share_page_count);
-  const std::vector<BlockPointer> bucket_heads = read_pointers(decoder, header.bucket_count);
+  const bool is_legacy = store.superblock.version < 3;
+  const auto plane_pages =
+      decoder.read_array<StoredPlanePage>(is_legacy ? 0 : header.plane_page_count);
+  const auto bitmap_pages =
+      decoder.read_array<BlockPointer>(is_legacy ? header.plane_page_count : 0);
+  const auto share_pages = decoder.read_array<BlockPointer>(header.legacy_share_page_count);
+  const auto bucket_heads = decoder.read_array<BlockPointer>(header.bucket_count);
   while (store.garbage.size() < header.garbage_count) {
     store.garbage.push_back(decoder.read_subtree());
   }
+  const auto journals = is_legacy ? JournalHeader{} : decoder.read<JournalHeader>();
+  const auto plane_runs = decoder.read_array<BlockPointer>(journals.plane_run_count);
+  const auto backlog_runs = decoder.read_array<BlockPointer>(journals.backlog_run_count);
+
+  co_await load_buckets(store, bucket_heads);
+  if (is_legacy) {
+    co_await load_legacy_counts(store, bitmap_pages, share_pages);
+  } else {
+    co_await load_planes(store, plane_pages, plane_runs);
+  }
+  co_await load_backlogs(store, decoder, journals.backlog_count, backlog_runs);
+
   if (!decoder.is_at_end()) store.scrub_position = decoder.read<ScrubPosition>();
   while (!decoder.is_at_end()) store.corrupt_ranges.push_back(decoder.read_corrupt_range());
   if (!std::ranges::is_sorted(store.corrupt_ranges, {}, &CorruptRange::member_id)) {
@@ -149,10 +87,6 @@ Task load_checkpoint(Components& store) {
   }
   store.state = header.state;
   store.allocator.adjust_map_page_count(header.map_page_count);
-
-  co_await load_bitmap(store, bitmap_pages);
-  co_await load_share_counts(store, share_pages);
-  co_await load_buckets(store, bucket_heads);
 }
 
 }  // namespace keel::store

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "data_plane/store/codec.h"
+#include "data_plane/store/metadata_writer.h"
 #include "data_plane/store/superblock.h"
 #include "data_plane/store/write_delay.h"
 
@@ -20,6 +21,8 @@ constexpr std::uint64_t kEarlyUpdateCountMin = 4096;
 constexpr unsigned kGarbageBatchCountMin = 4;
 constexpr unsigned kGarbageBatchCountMax = 512;
 constexpr std::size_t kFreeBatchSize = 64;
+// Somewhat more than this many deferred updates share the write of a leaf.
+constexpr std::uint64_t kDeferredLeafCountPerWrite = 4;
 
 }  // namespace
 
@@ -32,17 +35,29 @@ bool Checkpointer::needs_timer() const {
 
 // Whether free space might run out before a checkpoint has returned what the updates replaced.
 bool Checkpointer::is_space_short() const {
-  const std::uint64_t recoverable_count =
-      store_.member_context.changes.update_count + 2 * store_.allocator.get_page_demand();
+  const std::uint64_t recoverable_count = store_.member_context.changes.update_count +
+                                          store_.backlogs.block_count +
+                                          2 * store_.allocator.get_page_demand();
   return store_.allocator.get_usage().free_block_count < 2 * recoverable_count + kChunkBlockCount;
+}
+
+bool Checkpointer::has_deferred_work() const {
+  return !store_.backlogs.layers.empty() || !store_.reference_counts.get_journal().is_empty();
+}
+
+// Of the next checkpoint.
+std::uint64_t Checkpointer::estimate_leaf_writes() const {
+  const Changes& changes = store_.member_context.changes;
+  const std::uint64_t deferred_count = changes.deferrable_leaf_count;
+  if (deferred_count < store_.journal_threshold) return changes.dirty_leaf_count;
+  return changes.dirty_leaf_count - deferred_count + deferred_count / kDeferredLeafCountPerWrite;
 }
 
 // The log blocks in use, and those that other volumes' commits will use while the dirty map pages
 // are written. Half a log of pages needs no allowance: that is the map of a densely written device.
 std::uint64_t Checkpointer::count_committed_log_blocks() const {
   const LogWriter& log = store_.log_writer;
-  const std::uint64_t page_count =
-      store_.member_context.changes.dirty_leaf_count + frozen_leaf_count_;
+  const std::uint64_t page_count = estimate_leaf_writes() + frozen_leaf_count_;
   return log.get_used_block_count() + page_count - std::min(page_count, log.get_block_count() / 2);
 }
 
@@ -60,15 +75,16 @@ TimePoint Checkpointer::get_deadline() const {
       store_.allocator.get_write_delay() > Duration{};
   const bool is_due = 2 * count_committed_log_blocks() >= log.get_block_count() ||
                       changes.update_count >= get_update_count_target() || can_relieve_growth ||
-                      changes.has_slow_delta || !store_.garbage.empty() ||
-                      (changes.update_count > 0 && is_space_short());
+                      changes.has_slow_delta || !store_.garbage.empty() || is_reclaiming_ ||
+                      backlog_updater_.has_urgent_fork() ||
+                      ((changes.update_count > 0 || has_deferred_work()) && is_space_short());
   return is_due || needs_timer() ? kImmediately : std::min(idle_deadline_, garbage_deadline_);
 }
 
 bool Checkpointer::reclaim_space() {
   const Changes& changes = store_.member_context.changes;
-  const bool has_changes = changes.update_count > 0 || changes.has_garbage;
-  if (has_changes) request_checkpoint();
+  const bool has_changes = changes.update_count > 0 || changes.has_garbage || has_deferred_work();
+  is_reclaiming_ |= has_changes;
   return has_changes || !store_.garbage.empty() || !store_.runner.is_idle();
 }
 
@@ -106,7 +122,12 @@ void Checkpointer::poll(TimePoint now) {
   if (now - std::exchange(start_time_, now) < kCheckpointDelay &&
       2 * log.get_used_block_count() >= log.get_block_count())
     store_.allocator.request_larger_log();
-  store_.runner.start(write_checkpoint());
+  store_.runner.start(write_checkpoint(select_mode(now)));
+}
+
+CheckpointMode Checkpointer::select_mode(TimePoint now) {
+  if (std::exchange(is_reclaiming_, false) || is_space_short()) return CheckpointMode::kComplete;
+  return idle_deadline_ <= now ? CheckpointMode::kIdle : CheckpointMode::kProportional;
 }
 
 unsigned Checkpointer::get_pace() const {
@@ -132,31 +153,36 @@ Duration Checkpointer::get_write_delay() const {
 
 // ---- How ----
 
-Task Checkpointer::write_checkpoint() {
+Task Checkpointer::write_checkpoint(CheckpointMode mode) {
+  co_await backlog_updater_.plan_checkpoint(mode);
   is_scheduled_ = false;
   idle_deadline_ = garbage_deadline_ = kNever;
   const LogPosition position = store_.log_writer.seal();
   const StoreState state = store_.state;
-  frozen_leaf_count_ = store_.member_context.changes.dirty_leaf_count;
+  frozen_leaf_count_ = estimate_leaf_writes();
+  const bool has_many_leaves =
+      store_.member_context.changes.deferrable_leaf_count >= store_.journal_threshold;
   store_.directory.start_checkpoint();
   store_.allocator.start_checkpoint();
   tree_merger_.start_checkpoint();
   tree_importer_.start_checkpoint();
 
+  co_await backlog_updater_.select_updates(has_many_leaves);
   for (std::size_t index = 0; index < store_.directory.get_bucket_count(); ++index) {
     if (store_.directory.get_bucket(index).flags.is_in_checkpoint) co_await write_bucket(index);
     co_await store_.runner.charge(kItemCost);
   }
   frozen_leaf_count_ = 0;
+  co_await backlog_updater_.finish_checkpoint();
   co_await collect_garbage();
-  co_await write_bitmap();
-  co_await write_share_counts();
+  co_await plane_writer_.write_planes(mode);
   co_await write_root(state);
 
   while (store_.cache.has_unwritten_pages() || !store_.log_writer.is_flushed(position)) {
     co_await store_.runner.wait();
   }
   co_await advance_log(position);
+  store_.superblock.version = kFormatVersion;
   store_.superblock.root = store_.root_chain.head;
   co_await write_superblock(store_);
   store_.log_writer.truncate(store_.superblock);
@@ -164,6 +190,9 @@ Task Checkpointer::write_checkpoint() {
   while (store_.log_writer.get_durable_position() < position) co_await store_.runner.wait();
   tree_importer_.complete_operations();
   co_await free_retired_blocks();
+  is_scheduled_ |= has_deferred_work();
+  // Unlike the idle deadline, this one does not move with each write.
+  store_.member_context.changes.has_garbage |= backlog_updater_.has_waiting_fork();
 }
 
 Task Checkpointer::write_bucket(std::size_t bucket_index) {
@@ -181,17 +210,14 @@ Task Checkpointer::write_bucket(std::size_t bucket_index) {
     } else {
       append_bytes(chain_bytes_, image->encoding);
       for (const auto& [layer, snapshot_id, sequence] : image->layers) {
-        const StoredLayer stored{
-            layer->get_root(), sequence,           layer->get_merged_block_count(),
-            snapshot_id,       layer->has_repairs, layer->may_have_lost_blocks};
-        append_bytes(chain_bytes_, get_object_bytes(stored));
+        append_bytes(chain_bytes_, get_object_bytes(layer->encode(snapshot_id, sequence)));
       }
       ++member_index;
     }
     co_await store_.runner.charge(cost);
   }
   bucket.flags.is_in_checkpoint = false;
-  co_await write_chain(bucket.chain);
+  co_await write_chain(store_, chain_bytes_, bucket.chain);
 }
 
 // Leaves the rest of the garbage to later checkpoints when commits or writes need this one to end.
@@ -205,50 +231,14 @@ Task Checkpointer::collect_garbage() {
   }
 }
 
-Task Checkpointer::write_bitmap() {
-  for (std::size_t index = 0; index < store_.allocator.get_region_count(); ++index) {
-    Allocator::Region& region = store_.allocator.get_region(index);
-    co_await store_.runner.charge(region.is_dirty ? kPageCost : kItemCost);
-    if (!std::exchange(region.is_dirty, false)) continue;
-    co_await replace_table_page(region.pointer, get_object_bytes(region.mapped));
-  }
-}
-
-Task Checkpointer::write_share_counts() {
-  for (std::size_t index = 0; index < store_.share_counts.get_page_count(); ++index) {
-    ShareCounts::Page& page = store_.share_counts.get_page(index);
-    co_await store_.runner.charge(page.is_dirty ? kPageCost : kItemCost);
-    if (!std::exchange(page.is_dirty, false)) continue;
-    co_await replace_table_page(page.pointer, get_object_bytes(*page.counts));
-    if (page.pointer.address == 0) page.counts.reset();
-  }
-}
-
-Task Checkpointer::replace_table_page(BlockPointer& pointer, Bytes bytes) {
-  static constexpr std::array<std::byte, kBlockBytes> kZeros{};
-  if (pointer.address != 0) retire_page(std::exchange(pointer, {}).address);
-  if (std::memcmp(bytes.data(), kZeros.data(), kBlockBytes) == 0) co_return;
-  while (store_.cache.is_write_queue_full()) co_await store_.runner.wait();
-  pointer = store_.cache.write(store_.allocator.allocate(), store_.buffer_pool.copy(bytes));
-}
-
 Task Checkpointer::write_root(StoreState state) {
-  const RootHeader header{.state = state,
-                          .map_page_count = store_.allocator.get_map_page_count(),
-                          .bitmap_page_count = store_.allocator.get_region_count(),
-                          .share_page_count = store_.share_counts.get_page_count(),
-                          .bucket_count = store_.directory.get_bucket_count(),
-                          .garbage_count = store_.garbage.size()};
-  chain_bytes_.clear();
-  append_bytes(chain_bytes_, get_object_bytes(header));
-  for (std::size_t index = 0; index < header.bitmap_page_count; ++index) {
-    append_bytes(chain_bytes_, get_object_bytes(store_.allocator.get_region(index).pointer));
-    co_await store_.runner.charge(kItemCost);
-  }
-  for (std::size_t index = 0; index < header.share_page_count; ++index) {
-    append_bytes(chain_bytes_, get_object_bytes(store_.share_counts.get_page(index).pointer));
-    co_await store_.runner.charge(kItemCost);
-  }
+  RootHeader header{.state = state,
+                    .map_page_count = store_.allocator.get_map_page_count(),
+                    .bucket_count = store_.directory.get_bucket_count(),
+                    .garbage_count = store_.garbage.size()};
+  chain_bytes_.resize(sizeof(header));
+  co_await plane_writer_.encode_pages(chain_bytes_, header.plane_page_count);
+  std::memcpy(chain_bytes_.data(), &header, sizeof(header));
   for (std::size_t index = 0; index < header.bucket_count; ++index) {
     append_bytes(chain_bytes_, get_object_bytes(store_.directory.get_bucket(index).chain.head));
     co_await store_.runner.charge(kItemCost);
@@ -257,32 +247,21 @@ Task Checkpointer::write_root(StoreState state) {
     append_bytes(chain_bytes_, get_object_bytes(subtree));
     co_await store_.runner.charge(kItemCost);
   }
+  const std::array journals{&store_.reference_counts.get_journal(), &store_.backlogs.journal};
+  append_bytes(chain_bytes_, get_object_bytes(JournalHeader{journals[0]->runs.size() - 1,
+                                                            journals[1]->runs.size() - 1,
+                                                            store_.backlogs.layers.size()}));
+  for (const Journal* const journal : journals) {
+    for (std::size_t index = 0; index + 1 < journal->runs.size(); ++index) {
+      append_bytes(chain_bytes_, get_object_bytes(journal->runs[index].index.head));
+      co_await store_.runner.charge(kItemCost);
+    }
+  }
+  co_await backlog_updater_.encode_backlogs(chain_bytes_);
   append_bytes(chain_bytes_, get_object_bytes(store_.scrub_position));
   append_bytes(chain_bytes_, std::as_bytes(std::span{store_.corrupt_ranges}));
   has_new_corrupt_member_ = false;
-  co_await write_chain(store_.root_chain);
-}
-
-// Replaces `chain` with chain_bytes_, last page first, because each page holds the next's checksum.
-Task Checkpointer::write_chain(Chain& chain) {
-  for (const BlockPointer& page : chain.pages) retire_page(page.address);
-  chain.pages.clear();
-  chain.head = {};
-
-  for (std::size_t end = chain_bytes_.size(); end > 0;) {
-    while (store_.cache.is_write_queue_full()) co_await store_.runner.wait();
-    const std::size_t start = (end - 1) / kChainPayloadBytesMax * kChainPayloadBytesMax;
-    const ChainHeader header{.next = chain.head, .payload_bytes = end - start};
-    Buffer page = store_.buffer_pool.allocate(1);
-    std::byte* bytes = page.get_bytes().data();
-    std::memset(bytes, 0, kBlockBytes);
-    std::memcpy(bytes, &header, sizeof(header));
-    std::memcpy(bytes + sizeof(header), chain_bytes_.data() + start, header.payload_bytes);
-    chain.head = store_.cache.write(store_.allocator.allocate(), std::move(page));
-    chain.pages.push_back(chain.head);
-    end = start;
-    co_await store_.runner.charge(kPageCost);
-  }
+  co_await write_chain(store_, chain_bytes_, store_.root_chain);
 }
 
 // Moves the segments below `position` to the end of the log, and adds new ones. Later positions
@@ -299,11 +278,6 @@ Task Checkpointer::advance_log(LogPosition position) {
     superblock.log_segments[superblock.log_segment_count++] = address;
     co_await store_.runner.charge(kPageCost);
   }
-}
-
-void Checkpointer::retire_page(Address address) {
-  store_.allocator.retire(address);
-  store_.cache.evict(address);
 }
 
 Task Checkpointer::free_retired_blocks() {

@@ -2,7 +2,8 @@
 
 #include <vector>
 
-#include "data_plane/store/components.h"
+#include "data_plane/store/backlog_updater.h"
+#include "data_plane/store/plane_writer.h"
 #include "data_plane/store/tree_importer.h"
 
 namespace keel::store {
@@ -19,6 +20,8 @@ class Checkpointer {
   // Has a checkpoint start as soon as none is running.
   void request_checkpoint() { garbage_deadline_ = kImmediately; }
   bool reclaim_space();
+  // Whether a journal holds work for later checkpoints.
+  bool has_deferred_work() const;
   void set_corrupt_ranges(std::vector<CorruptRange> ranges);
   void import_blocks(ImportOperation& operation);
 
@@ -36,27 +39,26 @@ class Checkpointer {
  private:
   bool needs_timer() const;
   bool is_space_short() const;
+  std::uint64_t estimate_leaf_writes() const;
   std::uint64_t count_committed_log_blocks() const;
   std::uint64_t get_update_count_target() const;
 
-  Task write_checkpoint();
+  CheckpointMode select_mode(TimePoint now);
+  Task write_checkpoint(CheckpointMode mode);
   Task write_bucket(std::size_t bucket_index);
   Task collect_garbage();
-  Task write_bitmap();
-  Task write_share_counts();
-  // Points `pointer` to a copy of `bytes`, or to no page if they are all zero.
-  Task replace_table_page(BlockPointer& pointer, Bytes bytes);
   Task write_root(StoreState state);
-  Task write_chain(Chain& chain);
   Task advance_log(LogPosition position);
-  void retire_page(Address address);
   Task free_retired_blocks();
 
   Components& store_;
   TreeMerger tree_merger_;
   TreeImporter tree_importer_{store_, tree_merger_};
-  std::vector<std::byte> chain_bytes_;   // The input of write_chain.
-  std::uint64_t frozen_leaf_count_ = 0;  // Dirty, while the running checkpoint merges them.
+  BacklogUpdater backlog_updater_{store_};
+  PlaneWriter plane_writer_{store_};
+  std::vector<std::byte> chain_bytes_;
+  std::uint64_t frozen_leaf_count_ = 0;  // estimate_leaf_writes() while the checkpoint merges them.
+  bool is_reclaiming_ = false;           // The next checkpoint is CheckpointMode::kComplete.
   bool is_scheduled_ = false;
   // store_.corrupt_ranges has gained a member since a checkpoint last wrote it.
   bool has_new_corrupt_member_ = false;

@@ -60,6 +60,14 @@ class Decoder {
     return object;
   }
 
+  // `count` is untrusted, so the result grows only with the bytes that exist.
+  template <Packed T>
+  std::vector<T> read_array(std::uint64_t count) {
+    std::vector<T> elements;
+    while (elements.size() < count) elements.push_back(read<T>());
+    return elements;
+  }
+
   StoredWrite read_write() {
     StoredWrite write{.extent = read<Extent>(), .pointers = {}};
     const Extent& extent = write.extent;

@@ -5,8 +5,9 @@
 #include <deque>
 #include <memory_resource>
 
+#include "data_plane/store/backlog_set.h"
 #include "data_plane/store/directory.h"
-#include "data_plane/store/share_counts.h"
+#include "data_plane/store/reference_counts.h"
 
 namespace keel::store {
 
@@ -14,17 +15,27 @@ namespace keel::store {
 struct Components {
   Components(io::Device& device, BufferPool& pool, const StoreOptions& options)
       : omits_empty_trims(options.omits_empty_trims),
+        journal_threshold(options.journal_threshold),
         buffer_pool(pool),
         io_queue(device, failure_latch, options.read_error_timeout),
         cache(io_queue, pool, failure_latch, options.map_cache_bytes) {}
 
+  // Drops one reference to the page of `subtree`, which becomes garbage if that was the last.
+  void release_subtree(const Subtree& subtree) {
+    if (subtree.entry.has_address() &&
+        !reference_counts.drop_shared_reference(subtree.entry.pointer.address)) {
+      garbage.push_back(subtree);
+    }
+  }
+
   const bool omits_empty_trims;
+  const std::uint64_t journal_threshold;
   BufferPool& buffer_pool;
   FailureLatch failure_latch;
   IoQueue io_queue;
   PageCache cache;
   Allocator allocator{io_queue};
-  ShareCounts share_counts;
+  ReferenceCounts reference_counts{buffer_pool};
   LogWriter log_writer{io_queue, buffer_pool};
   Reader reader{io_queue, buffer_pool, cache, log_writer};
   // For the deltas and the tails.
@@ -37,6 +48,7 @@ struct Components {
 #endif
   MemberContext member_context{allocator, log_writer, reader, &memory};
   Directory directory{member_context};
+  BacklogSet backlogs;
 
   StoreState state;
   ScrubPosition scrub_position;

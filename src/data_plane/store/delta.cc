@@ -11,19 +11,52 @@ Key get_leaf_key(Key key) { return key - key % kLeafEntryCount; }
 
 }  // namespace
 
-Delta::Insertion Delta::add_block(Key key, const Version& version) {
+LeafUpdates& Delta::ensure_leaf(Key key) {
   const auto [position, is_new_leaf] = leaves_.try_emplace(get_leaf_key(key));
   auto allocator = leaves_.get_allocator();
   if (is_new_leaf) position->second = allocator.new_object<LeafUpdates>(allocator.resource());
-  LeafUpdates& leaf = *position->second;
+  return *position->second;
+}
+
+Delta::Insertion Delta::add_block(Key key, const Version& version) {
+  LeafUpdates& leaf = ensure_leaf(key);
+  has_repair_ |= version.is_repair;
   if (!leaf.contains(key)) {
     leaf.insert(key, version);
     ++block_count_;
-    return {.is_first_in_leaf = is_new_leaf};
+    return {.is_first_in_leaf = leaf.get_versions().size() == 1};
   }
   Version& present = leaf.get_version(key);
   if (!version.supersedes(present.entry)) return {version.entry.pointer.address};
   return {std::exchange(present, version).entry.pointer.address};
+}
+
+Address Delta::add_recalled_block(Key key, const MapEntry& entry) {
+  LeafUpdates& leaf = ensure_leaf(key);
+  leaf.has_recalled_version = true;
+  if (!leaf.contains(key)) {
+    leaf.insert(key, {entry});
+    ++block_count_;
+    return 0;
+  }
+  Version& present = leaf.get_version(key);
+  if (present.supersedes(entry)) return entry.pointer.address;
+  return std::exchange(present, {entry}).entry.pointer.address;
+}
+
+void Delta::remove_leaf(Key first_key) {
+  const auto found = leaves_.find(first_key);
+  block_count_ -= found->second->get_versions().size();
+  leaves_.get_allocator().delete_object(found->second);
+  leaves_.erase(found);
+}
+
+bool Delta::move_trim_to(Delta& destination) {
+  if (trims_.empty()) return false;
+  const auto [end_key, trim] = *trims_.begin();
+  destination.add_trim(trim.first_key, end_key, trim.entry);
+  trims_.erase(trims_.begin());
+  return true;
 }
 
 void Delta::add_trim(Key first_key, Key end_key, const MapEntry& entry) {
@@ -65,6 +98,11 @@ LeafUpdates* Delta::find_leaf(Key key) const {
 
 bool Delta::has_update_in_leaf(Key key) const {
   return find_next_key(get_leaf_key(key)) < get_leaf_key(key) + kLeafEntryCount;
+}
+
+bool Delta::has_trim_in_leaf(Key key) const {
+  const auto trim = trims_.upper_bound(get_leaf_key(key));
+  return trim != trims_.end() && trim->second.first_key < get_leaf_key(key) + kLeafEntryCount;
 }
 
 Version Delta::find_version(Key key) const {
@@ -118,6 +156,7 @@ std::size_t Delta::remove_some(std::size_t count_max) {
 
   const std::size_t trim_count = std::min(trims_.size(), count_max);
   trims_.erase(trims_.begin(), std::next(trims_.begin(), trim_count));
+  has_repair_ &= !leaves_.empty();
   return leaf_count + trim_count;
 }
 

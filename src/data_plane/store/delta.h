@@ -40,7 +40,13 @@ class Delta {
   ~Delta() { remove_some(SIZE_MAX); }
 
   Insertion add_block(Key key, const Version& version);
+  // Adds a version that precedes all others. Returns Insertion::superseded_address.
+  Address add_recalled_block(Key key, const MapEntry& entry);
   void add_trim(Key first_key, Key end_key, const MapEntry& entry);
+  // Moves one trim to `destination`. Returns false if there is none.
+  bool move_trim_to(Delta& destination);
+  // Removes the blocks of the leaf that starts at `first_key`, which must have some.
+  void remove_leaf(Key first_key);
 
   // A key without an update has the default Version.
   Version find_version(Key key) const;
@@ -59,15 +65,21 @@ class Delta {
   const Map<Trim>& get_trims() const { return trims_; }
   // Whether a block or a trim in the leaf of `key` has an update.
   bool has_update_in_leaf(Key key) const;
+  bool has_trim_in_leaf(Key key) const;
+  // Whether a repair was added since the delta was last empty.
+  bool has_repair() const { return has_repair_; }
   bool is_empty() const { return leaves_.empty() && trims_.empty(); }
 
   // Removes up to `count_max` leaves and as many trims. Returns how many it removed.
   std::size_t remove_some(std::size_t count_max);
 
  private:
+  LeafUpdates& ensure_leaf(Key key);
+
   Map<LeafUpdates*> leaves_;  // Owned, not empty, and by their first key.
   std::size_t block_count_ = 0;
   Map<Trim> trims_;
+  bool has_repair_ = false;
 };
 
 }  // namespace keel::store

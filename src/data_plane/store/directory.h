@@ -6,15 +6,10 @@
 #include <memory>
 #include <vector>
 
+#include "data_plane/store/journal.h"
 #include "data_plane/store/member.h"
 
 namespace keel::store {
-
-// Where a chain is stored.
-struct Chain {
-  BlockPointer head;
-  std::vector<BlockPointer> pages;
-};
 
 // The members that one chain stores. A checkpoint rewrites only the buckets that changed.
 struct Bucket {

@@ -10,8 +10,8 @@
 
 namespace keel::store {
 
-inline constexpr std::uint32_t kFormatVersion = 2;
-// Version 2 only adds to version 1, so opening such a store just raises its version.
+inline constexpr std::uint32_t kFormatVersion = 3;
+// The versions differ only in the root chain, so a store's next checkpoint raises its version.
 inline constexpr std::uint32_t kFormatVersionMin = 1;
 inline constexpr std::uint64_t kSuperblockMagic = 0x524f'5453'4c45'454b;  // "KEELSTOR"
 inline constexpr std::uint64_t kLogMagic = 0x474f'4c57'4c45'454b;         // "KEELWLOG"
@@ -202,6 +202,7 @@ constexpr unsigned get_span_bits(unsigned level) {
   return level == 0 ? 0 : 1 + 7 * (level < kLevelMax ? level : kLevelMax);
 }
 constexpr Key get_span(unsigned level) { return Key{1} << get_span_bits(level); }
+inline constexpr unsigned kKeyBits = get_span_bits(kLevelMax);
 inline constexpr Key kKeyEnd = get_span(kLevelMax);
 static_assert(kKeyEnd > kStripeBlockCountMax);
 
@@ -230,6 +231,79 @@ struct Subtree {
 };
 static_assert(Packed<Subtree> && sizeof(Subtree) == 32);
 
+// ---- Reference counts ----
+
+inline constexpr unsigned kPlaneCount = 17;  // See ReferenceCounts.
+inline constexpr std::uint32_t kRegionBlockCount = kBlockBytes * 8;
+
+// One bit for each block of a region.
+using Bitmap = std::array<std::uint64_t, kBlockBytes / sizeof(std::uint64_t)>;
+
+inline const std::uint64_t& get_word(const Bitmap& bitmap, Address address) {
+  return bitmap[address % kRegionBlockCount / 64];
+}
+inline bool test_bit(const Bitmap& bitmap, Address address) {
+  return (get_word(bitmap, address) >> address % 64 & 1) != 0;
+}
+inline void invert_bit(Bitmap& bitmap, Address address) {
+  bitmap[address % kRegionBlockCount / 64] ^= std::uint64_t{1} << address % 64;
+}
+
+struct StoredPlanePage {
+  BlockPointer pointer;               // Without an address if all bits are zero.
+  std::uint32_t index = 0;            // region * kPlaneCount + plane
+  std::uint32_t saved_run_count = 0;  // It includes the inversions of this many runs.
+};
+static_assert(Packed<StoredPlanePage> && sizeof(StoredPlanePage) == 16);
+
+// A page of the journal of the planes.
+struct InversionPage {
+  std::uint32_t plane = 0;
+  std::uint32_t count = 0;
+  std::array<Address, kBlockBytes / sizeof(Address) - 2> addresses{};
+};
+static_assert(sizeof(InversionPage) == kBlockBytes);
+
+// The share counts of versions 1 and 2.
+using LegacySharePage = std::array<std::uint16_t, kBlockBytes / sizeof(std::uint16_t)>;
+
+// ---- Backlogs ----
+
+inline constexpr std::uint32_t kBacklogIdMax = (1 << (64 - kKeyBits)) - 1;
+
+// With an address, it adds `entry` to a backlog. Without one, it removes the keys from its own up
+// to the value of entry.sequence. A slot with id 0 is unused.
+struct JournalSlot {
+  std::uint64_t id_and_key = 0;  // id << kKeyBits | key
+  MapEntry entry;
+};
+inline constexpr std::size_t kJournalSlotCount = kBlockBytes / sizeof(JournalSlot);
+
+// A page of the journal of the backlogs.
+struct JournalPage {
+  std::array<JournalSlot, kJournalSlotCount> slots;
+  std::array<std::uint64_t, 2> reserved{};
+};
+static_assert(Packed<JournalPage> && sizeof(JournalPage) == kBlockBytes);
+
+// Followed by a StoredLayer if the layer is deleted, and by its trims.
+struct StoredBacklog {
+  std::uint32_t id = 0;
+  std::uint32_t base_id = 0;  // Of the backlog of the layer's base, or zero.
+  std::uint32_t trim_count = 0;
+  std::uint32_t is_deleted = 0;
+  Key next_key = 0;
+  MemberId member_id{};
+  Sequence layer{};
+};
+static_assert(Packed<StoredBacklog> && sizeof(StoredBacklog) == 40);
+
+struct StoredTrim {
+  Key first_key = 0;
+  Key end_key = 0;
+  MapEntry entry;
+};
+
 // ---- Checkpoint ----
 
 // A chain is a byte string in linked pages, each of which starts with this header.
@@ -244,18 +318,28 @@ struct StoreState {
   Revision reconciled_revision{};
 };
 
-// Followed by a BlockPointer per bitmap page, per share page and per bucket chain, a Subtree per
-// unreferenced subtree whose blocks are not yet freed, and from version 2 on a ScrubPosition and
-// any number of CorruptRange, up to the end of the chain.
+// Followed by a StoredPlanePage per plane page, a BlockPointer per bucket chain, a Subtree per
+// unreferenced subtree whose blocks are not yet freed, a JournalHeader with what follows it, a
+// ScrubPosition, and any number of CorruptRange, up to the end of the chain.
+//
+// Versions 1 and 2 have no JournalHeader, and instead of the plane pages a BlockPointer per page of
+// plane 0 and per LegacySharePage. Version 1 ends after the subtrees.
 struct RootHeader {
   StoreState state;
   std::uint64_t map_page_count = 0;
-  std::uint64_t bitmap_page_count = 0;
-  std::uint64_t share_page_count = 0;
+  std::uint64_t plane_page_count = 0;
+  std::uint64_t legacy_share_page_count = 0;
   std::uint64_t bucket_count = 0;
   std::uint64_t garbage_count = 0;
 };
 static_assert(Packed<RootHeader> && sizeof(RootHeader) == 56);
+
+// Followed by the head of each run's index chain, the oldest first, and by the backlogs.
+struct JournalHeader {
+  std::uint64_t plane_run_count = 0;
+  std::uint64_t backlog_run_count = 0;
+  std::uint64_t backlog_count = 0;
+};
 
 struct StoredLayer {
   Subtree root;

@@ -8,8 +8,7 @@
 namespace keel::store {
 namespace {
 
-// A lookup searches the deltas of each base.
-constexpr unsigned kBaseCountTarget = 4;
+constexpr unsigned kBaseCountMax = 2 * Layer::kBaseCountTarget;
 
 }  // namespace
 
@@ -23,9 +22,8 @@ Layer::Layer(MemberContext& context, Layer* base)
   base->forks_.push_back(this);
   sequence_max_ = base->sequence_max_;
   key_max_ = base->key_max_;
-  unsigned base_count = 0;
-  for (; base != nullptr; base = base->base_) ++base_count;
-  context.changes.has_slow_delta |= base_count >= kBaseCountTarget;
+  context.changes.has_slow_delta |= count_bases() >= kBaseCountTarget;
+  if (count_bases() >= kBaseCountMax) base->require_complete_tree();
   context.changes.note_garbage();
 }
 
@@ -53,28 +51,43 @@ Version Layer::find_delta_version(Key key) const {
     for (const unsigned index : {layer->active_index_, layer->active_index_ ^ 1}) {
       version = select_version(version, layer->deltas_[index].find_version(key));
     }
+    if (layer->backlog_) version = select_version(version, layer->backlog_->find_version(key));
   }
   return version;
 }
 
-Run Layer::find_delta_run(Key key) const {
+Run Layer::find_delta_run(Key key, Sequence after_sequence) const {
   Run run;
+  const auto add_run = [&run](const Run& older) {
+    run = {select_version(run.version, older.version), std::min(run.end_key, older.end_key)};
+  };
   for (const Layer* layer = this; layer != nullptr; layer = layer->base_) {
-    for (const unsigned index : {layer->active_index_, layer->active_index_ ^ 1}) {
-      const Run older = layer->deltas_[index].find_run(key);
-      run = {select_version(run.version, older.version), std::min(run.end_key, older.end_key)};
-    }
+    for (const unsigned index : {layer->active_index_, layer->active_index_ ^ 1})
+      add_run(layer->deltas_[index].find_run(key));
+    if (layer->backlog_) add_run(layer->backlog_->find_run(key, after_sequence));
   }
   return run;
 }
 
 bool Layer::is_empty() const {
   return base_ == nullptr && !root_.entry.has_address() && deltas_[0].is_empty() &&
-         deltas_[1].is_empty();
+         deltas_[1].is_empty() && !backlog_;
+}
+
+unsigned Layer::count_bases() const {
+  unsigned count = 0;
+  for (const Layer* base = base_; base != nullptr; base = base->base_) ++count;
+  return count;
+}
+
+std::size_t Layer::count_waiting_trims() const {
+  return deltas_[active_index_].get_trims().size() +
+         (backlog_ ? backlog_->trims.get_trims().size() : 0);
 }
 
 std::uint64_t Layer::count_delta_blocks() const {
-  return deltas_[0].get_block_count() + deltas_[1].get_block_count();
+  return deltas_[0].get_block_count() + deltas_[1].get_block_count() +
+         (backlog_ ? backlog_->get_block_count() : 0);
 }
 
 std::uint64_t Layer::count_allocated_blocks() const {
@@ -115,6 +128,8 @@ std::uint64_t Layer::add_write(const StoredWrite& write, bool is_repair) {
     return count_paths(extent) +
            std::min(extent.block_count, get_root().block_count) / kLeafEntryCount;
   }
+  // A backlog takes no repair, so the next checkpoint needs a tree for it.
+  if (is_repair && base_ != nullptr) base_->require_complete_tree();
   std::uint64_t leaf_count = 0;
   for (const BlockPointer& pointer : write.get_pointers()) {
     const Delta::Insertion insertion =
@@ -141,7 +156,8 @@ void Layer::set_open_paths(std::uint64_t path_count, Key key_max) {
 
 // Settling cannot fail, so the pages that a write may add are reserved when it is accepted.
 void Layer::update_page_demand() {
-  const std::uint64_t path_count = open_path_count_ + delta_path_counts_[0] + delta_path_counts_[1];
+  const std::uint64_t path_count =
+      open_path_count_ + backlog_path_count_ + delta_path_counts_[0] + delta_path_counts_[1];
   std::uint64_t page_count = 0;
   if (path_count > 0) {
     const unsigned root_level = std::max<unsigned>(get_root().level, get_root_level(key_max_));
@@ -165,8 +181,8 @@ void Layer::join_checkpoint() {
 std::size_t Layer::set_root(const Subtree& root, std::uint64_t added_block_count) {
   root_ = root;
   merged_block_count_ += added_block_count;
-  delta_path_counts_[active_index_ ^ 1] = 0;
-  update_page_demand();
+  release_frozen_paths();
+  if (backlog_) return 0;
   for (Layer* const fork : forks_) {
     if (fork->creation_checkpoint_count_ == context_.checkpoint_count) continue;
     fork->root_ = root;
@@ -174,6 +190,45 @@ std::size_t Layer::set_root(const Subtree& root, std::uint64_t added_block_count
     fork->base_ = nullptr;
   }
   return std::erase_if(forks_, [](const Layer* fork) { return fork->base_ == nullptr; });
+}
+
+void Layer::release_frozen_paths() {
+  delta_path_counts_[active_index_ ^ 1] = 0;
+  backlog_path_count_ = backlog_ ? backlog_->count_paths() : 0;
+  update_page_demand();
+}
+
+void Layer::leave_base() {
+  if (base_ != nullptr) std::erase(std::exchange(base_, nullptr)->forks_, this);
+}
+
+void Layer::require_complete_tree() {
+  for (Layer* layer = this; layer != nullptr; layer = layer->base_)
+    layer->needs_complete_tree = true;
+}
+
+StoredLayer Layer::encode(SnapshotId frozen_snapshot_id, Sequence frozen_sequence) const {
+  return {root_,       frozen_sequence,     merged_block_count_, frozen_snapshot_id,
+          has_repairs, may_have_lost_blocks};
+}
+
+// ---- The backlog ----
+
+Backlog& Layer::create_backlog(std::uint32_t id) {
+  backlog_ = std::make_unique<Backlog>(id, context_.memory);
+  return *backlog_;
+}
+
+void Layer::restore_base(Layer& base) {
+  root_ = {};
+  base_ = &base;
+  base.forks_.push_back(this);
+}
+
+void Layer::finish_restore() {
+  for (const Layer* base = base_; base != nullptr; base = base->base_)
+    restore_bounds(base->sequence_max_, base->key_max_);
+  release_frozen_paths();
 }
 
 }  // namespace keel::store

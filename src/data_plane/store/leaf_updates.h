@@ -54,6 +54,8 @@ class LeafUpdates {
     return kKeyEnd;
   }
 
+  bool has_recalled_version = false;  // See Delta::add_recalled_block.
+
  private:
   static constexpr unsigned kWordBits = 64;
 

@@ -38,8 +38,8 @@ std::uint64_t Member::get_allocated_block_count() const {
 }
 
 Duration Member::get_write_delay() const {
-  return compute_write_delay(layers_.get_live().get_active_trim_count(),
-                             2 * Delta::kTrimCountTarget, 4 * Delta::kTrimCountTarget);
+  return compute_write_delay(layers_.get_live().count_waiting_trims(), 2 * Delta::kTrimCountTarget,
+                             4 * Delta::kTrimCountTarget);
 }
 
 MapView Member::select_map(Operation& operation) const {
@@ -257,7 +257,7 @@ void Member::apply_write(RecordType type, const StoredWrite& write, Sequence lay
     add_snapshot(write.extent);
   } else {
     Layer& target = layers_.select_layer(layer);
-    dirtied_page_count_ += target.add_write(write, type == RecordType::kRepair);
+    add_to_layer(target, write, type == RecordType::kRepair);
     target.merged_through = std::max(target.merged_through, write.extent.sequence);
     target.update_page_demand();
     if (write.extent.kind == ExtentKind::kLost) {
@@ -268,6 +268,13 @@ void Member::apply_write(RecordType type, const StoredWrite& write, Sequence lay
     has_new_repair_ = target.has_repairs = true;
     if (layer != kLiveLayer) layers_.select_layer(get_successor(layer)).has_repairs = true;
   }
+}
+
+void Member::add_to_layer(Layer& layer, const StoredWrite& write, bool is_repair) {
+  const std::uint64_t page_count = layer.add_write(write, is_repair);
+  dirtied_page_count_ += page_count;
+  if (record_.role == MemberRole::kReplica && write.extent.kind == ExtentKind::kData && !is_repair)
+    context_.changes.deferrable_leaf_count += page_count;
 }
 
 void Member::apply_advance(Sequence sequence) {
@@ -282,7 +289,7 @@ void Member::apply_advance(Sequence sequence) {
     if (write.extent.kind == ExtentKind::kSnapshot) {
       add_snapshot(write.extent);
     } else {
-      dirtied_page_count_ += layers_.get_live().add_write(write, false);
+      add_to_layer(layers_.get_live(), write, /*is_repair=*/false);
     }
     pop_tail();
   }

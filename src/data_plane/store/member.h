@@ -82,6 +82,7 @@ class Member final : public MemberStore {
   void restore_state(const MemberState& state);
   void restore_layer(const StoredLayer& stored);
 
+  Layer& select_layer(Sequence layer) const { return layers_.select_layer(layer); }
   // Returns null if the member is younger than the running checkpoint. The image is taken on the
   // first call or the first mutation after the checkpoint starts, so that starting costs nothing.
   Image* get_image();
@@ -108,6 +109,7 @@ class Member final : public MemberStore {
   // Takes write.data.
   StoredWrite log_write(RecordType type, Write& write, Sequence layer = kLiveLayer);
 
+  void add_to_layer(Layer& layer, const StoredWrite& write, bool is_repair);
   void take_image();
   void apply_advance(Sequence sequence);
   void apply_delta_base(Sequence sequence);

@@ -20,6 +20,7 @@ struct Changes {
   bool has_slow_delta = false;
   std::uint64_t update_count = 0;  // Blocks and trims added to a delta, and blocks discarded.
   std::uint64_t dirty_leaf_count = 0;
+  std::uint64_t deferrable_leaf_count = 0;  // Those of them that a replica's data writes dirtied.
 
   void note_garbage() {
     has_garbage = true;

@@ -132,7 +132,7 @@ void Reader::list(const MapView& map, ListOperation& operation) {
   job.key = std::min(operation.first_block, kStripeBlockCountMax);
   const Key end_key = std::min(operation.end_block, kStripeBlockCountMax);
   for (Key key = job.key; key < end_key && job.delta_runs.size() < kDeltaRunCountMax;) {
-    Run run = map.layer.find_delta_run(key);
+    Run run = map.layer.find_delta_run(key, job.after_sequence);
     key = run.end_key = std::min(run.end_key, end_key);
     job.delta_runs.push_back(run);
   }

@@ -83,7 +83,8 @@ Task recover(Components& store) {
   // Log blocks beyond the end may be intact. The new open_count invalidates them for good.
   superblock.open_position = end_position;
   ++superblock.open_count;
-  superblock.version = kFormatVersion;
+  // A release that knows only version 1 would misread the lost entries in the log.
+  superblock.version = std::max<std::uint32_t>(superblock.version, 2);
 }
 
 }  // namespace

@@ -217,6 +217,7 @@ class DeviceStore final : public Store {
     store_.cache.submit_writes(pace);
     if (!is_open_ && store_.runner.is_idle()) {
       is_open_ = true;
+      if (checkpointer_.has_deferred_work()) checkpointer_.schedule();
       schedule_checkpoint();
     }
     return true;

@@ -26,6 +26,9 @@ struct StoreOptions {
 
   std::uint64_t log_bytes = std::uint64_t{16} << 20;  // Of a new store. It grows with the device.
   std::uint64_t map_cache_bytes = std::uint64_t{256} << 20;  // A bound, not preallocated.
+  // A checkpoint that dirties fewer leaves, or pages of reference counts, writes them all instead
+  // of journaling their changes. At least 1. The backlogs' minimum size and merge rates follow it.
+  std::uint64_t journal_threshold = 1024;
   // A block is unreadable for good once its reads have failed for this long, while the device has
   // served others. This is the default timeout of Linux for a SCSI or NVMe request.
   Duration read_error_timeout = 30s;

@@ -34,6 +34,19 @@ void TreeImporter::enqueue(ImportOperation& operation) {
   queued_operations_.push_back(&operation);
 }
 
+void TreeImporter::start_checkpoint() {
+  running_operations_.swap(queued_operations_);
+  const auto require_tree = [&](MemberId member_id, Sequence layer) {
+    if (const Member* const member = store_.directory.find_member(member_id))
+      member->select_layer(layer).require_complete_tree();
+  };
+  for (const ImportOperation* const operation : running_operations_) {
+    require_tree(operation->member_id, kLiveLayer);
+    for (const ImportSource& source : operation->sources)
+      require_tree(source.member_id, source.shared_through);
+  }
+}
+
 Task TreeImporter::import_into(Member& member) {
   for (ImportOperation* const operation : running_operations_) {
     if (operation->member_id != member.get_record().member_id) continue;

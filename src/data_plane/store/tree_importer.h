@@ -17,7 +17,7 @@ class TreeImporter {
 
   // Adds `operation` to the next checkpoint.
   void enqueue(ImportOperation& operation);
-  void start_checkpoint() { running_operations_.swap(queued_operations_); }
+  void start_checkpoint();
   // Must directly follow TreeMerger::merge_member for `member`.
   Task import_into(Member& member);
   // Call it once the checkpoint is durable.

@@ -37,9 +37,15 @@ Task TreeMerger::merge_member(Bucket& bucket, std::size_t member_index) {
                        member.get_record().role == MemberRole::kReplica &&
                        store_.allocator.get_usage().free_block_count == 0;
 
-  for (const auto& layer : image_->deleted_layers) {
-    if (layer->has_forks()) co_await merge_layer(*layer, image_->dropped_through);
-    co_await merge_layer(*layer, kSequenceMax);
+  for (auto& layer : image_->deleted_layers) {
+    if (layer->has_forks() || layer->get_backlog() != nullptr)
+      co_await merge_layer(*layer, image_->dropped_through);
+    if (layer->get_backlog() == nullptr) {
+      co_await merge_layer(*layer, kSequenceMax);
+    } else {
+      layer->get_backlog()->is_deleted = true;
+      store_.backlogs.deleted_layers.push_back(std::move(layer));
+    }
   }
   image_->deleted_layers.clear();
   if (image_->has_new_repair) {
@@ -60,6 +66,10 @@ Task TreeMerger::merge_layer(Layer& layer, Sequence dropped_through, const Layer
   // A base in another member is a replica's, like its fork, so neither drops anything.
   if (Layer* const base = layer.get_base()) co_await merge_layer(*base, image_->dropped_through);
   layer.join_checkpoint();
+  if (layer.get_base() != nullptr) {
+    layer.release_frozen_paths();  // All its updates are deferred.
+    co_return;
+  }
   Delta& delta = layer.get_frozen_delta();
   layer_ = &layer;
   newer_layer_ = newer_layer;
@@ -102,7 +112,7 @@ Task TreeMerger::raise_root(Subtree& root, unsigned level) {
 // its page must be merged too.
 bool TreeMerger::prune(Subtree& subtree, Key first_key) {
   const auto replace_with_trim = [&](const MapEntry& entry) {
-    release_subtree(subtree);
+    store_.release_subtree(subtree);
     subtree = {.entry = entry, .level = subtree.level};
   };
   const Key end_key = std::min(first_key + get_span(subtree.level), kKeyEnd);
@@ -306,7 +316,7 @@ void TreeMerger::discard_corrupt_page(Subtree& subtree, Key first_key) {
       {bucket_->members[member_index_]->get_record().member_id, first_key,
        std::min(first_key + get_span(subtree.level), kStripeBlockCountMax)});
   const Address address = subtree.entry.pointer.address;
-  if (!store_.share_counts.drop_shared_reference(address)) free_page(address);
+  if (!store_.reference_counts.drop_shared_reference(address)) free_page(address);
   subtree.entry.pointer = MapEntry::kLostPointer;
   layer_->has_repairs = layer_->may_have_lost_blocks = true;
 }
@@ -314,7 +324,9 @@ void TreeMerger::discard_corrupt_page(Subtree& subtree, Key first_key) {
 // If another tree shares the page of `subtree`, leaves it to that tree, gives its copy `page`
 // references of its own, and returns true.
 bool TreeMerger::unshare_page(const Subtree& subtree, const Buffer& page) {
-  if (!store_.share_counts.drop_shared_reference(subtree.entry.pointer.address)) return false;
+  if (!store_.reference_counts.drop_shared_reference(subtree.entry.pointer.address)) return false;
+  store_.reference_counts.prefetch_counts(get_entries(page, subtree.level),
+                                          /*includes_mapped_bits=*/false);
   for (const MapEntry& entry : get_entries(page, subtree.level)) add_reference(entry);
   return true;
 }
@@ -322,7 +334,7 @@ bool TreeMerger::unshare_page(const Subtree& subtree, const Buffer& page) {
 void TreeMerger::replace_block(MapEntry& entry, const MapEntry& replacement) {
   release_block(entry);
   if (replacement.has_address()) {
-    store_.allocator.set_mapped(replacement.pointer.address);
+    store_.reference_counts.set_mapped(replacement.pointer.address);
     if (!entry.has_address() || entry.sequence <= layer_->previous_sequence) ++added_block_count_;
   }
   entry = replacement;
@@ -353,38 +365,30 @@ void TreeMerger::replace_page(Subtree& subtree, Bytes old_page, Buffer page) {
 }
 
 void TreeMerger::add_reference(const MapEntry& entry) {
-  if (!entry.has_address()) return;
-  const Address address = entry.pointer.address;
-  if (address / Allocator::kRegionBlockCount >= store_.allocator.get_region_count()) {
-    throw make_damage("a map points to address={}, beyond the device", address);
-  }
-  store_.share_counts.add_reference(address);
+  if (entry.has_address()) store_.reference_counts.add_shared_reference(entry.pointer.address);
 }
 
 void TreeMerger::release_block(const MapEntry& entry) {
-  if (entry.has_address() && !store_.share_counts.drop_shared_reference(entry.pointer.address)) {
-    store_.allocator.clear_mapped(entry.pointer.address);
-  }
+  if (entry.has_address() && !store_.reference_counts.drop_shared_reference(entry.pointer.address))
+    free_block(entry.pointer.address);
 }
 
-void TreeMerger::release_subtree(const Subtree& subtree) {
-  if (subtree.entry.has_address() &&
-      !store_.share_counts.drop_shared_reference(subtree.entry.pointer.address)) {
-    store_.garbage.push_back(subtree);
-  }
+void TreeMerger::free_block(Address address) {
+  store_.reference_counts.clear_mapped(address);
+  store_.allocator.retire(address);
 }
 
 MapEntry TreeMerger::write_page(Buffer page, Sequence sequence_max) {
   // A listing of what the layer adds to the previous one would not reach this page.
   layer_->has_repairs |= sequence_max <= layer_->previous_sequence;
   const Address address = store_.allocator.allocate();
-  store_.allocator.set_mapped(address);
+  store_.reference_counts.set_mapped(address);
   store_.allocator.adjust_map_page_count(1);
   return {store_.cache.write(address, std::move(page), volume_id_), sequence_max};
 }
 
 void TreeMerger::free_page(Address address) {
-  store_.allocator.clear_mapped(address);
+  free_block(address);
   store_.allocator.adjust_map_page_count(-1);
   replaced_pages_.push_back(address);
 }
@@ -422,11 +426,13 @@ Duration TreeMerger::free_garbage_page(const Subtree& subtree, const PageCache::
   free_page(subtree.entry.pointer.address);
   if (!page.is_loaded()) return kItemCost;
   if (subtree.level == kLeafLevel) {
+    store_.reference_counts.prefetch_counts(page.get<LeafPage>().entries,
+                                            /*includes_mapped_bits=*/false);
     for (const MapEntry& entry : page.get<LeafPage>().entries) release_block(entry);
     return kLeafEntryCount * kItemCost;
   }
   for (const MapEntry& entry : page.get<InteriorPage>().entries) {
-    release_subtree({.entry = entry, .level = subtree.level - 1});
+    store_.release_subtree({.entry = entry, .level = subtree.level - 1});
   }
   return kPageCost;
 }

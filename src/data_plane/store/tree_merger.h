@@ -13,8 +13,8 @@ class TreeMerger {
   explicit TreeMerger(Components& store) : store_(store) {}
 
   void start_checkpoint() { has_found_bad_sector_ = false; }
-  // Gives each layer in the member's image a tree that includes its frozen delta, and empties that
-  // delta. Destroys the deleted layers.
+  // Merges the frozen delta of each layer in the member's image, and empties it. Destroys the
+  // deleted layers, or passes them to store.backlogs if they have a backlog.
   Task merge_member(Bucket& bucket, std::size_t member_index);
   // Frees the blocks that a few pages of store.garbage point to.
   Task collect_garbage();
@@ -51,9 +51,9 @@ class TreeMerger {
   void replace_page(Subtree& subtree, Bytes old_page, Buffer page);
 
   void add_reference(const MapEntry& entry);
-  // Each drops one reference, and frees what has none left.
+  // Drops one reference, and frees the block if it has none left.
   void release_block(const MapEntry& entry);
-  void release_subtree(const Subtree& subtree);
+  void free_block(Address address);
 
   MapEntry write_page(Buffer page, Sequence sequence_max);
   void free_page(Address address);

@@ -16,7 +16,7 @@ namespace {
 using fuzz::Input;
 using simulation::DiskImage;
 
-constexpr std::uint64_t kDeviceBytes = 2 * kMebibyte;
+constexpr std::uint64_t kDeviceBytes = 16 * kMebibyte;
 constexpr unsigned kMutationCountMax = 8;
 // Blocks in one leaf, in its sibling, and below another interior page.
 constexpr std::array<std::uint64_t, 4> kFirstBlocks{0, 5, 300, 40'000};
@@ -29,6 +29,8 @@ class Sample {
     mutate_members(1);
     driver_.run_until_idle();
     mutate_members(4);
+    fill_journals();
+    mutate_members(5);
     driver_.get_store().delete_member(MemberId{3});
     driver_.commit();
     for (const std::uint64_t address : get_image().list_written_blocks()) {
@@ -64,6 +66,20 @@ class Sample {
     driver_.create_clone(first_new_id + 10, parent, parent.describe_snapshot(0).sequence);
   }
 
+  // Leaves a checkpoint with runs in both journals, and with a fork that has a trim and waits for a
+  // deleted snapshot.
+  void fill_journals() {
+    MemberStore& member = driver_.create_member(20);
+    for (std::uint64_t index = 0; index < 160; ++index) {
+      KEEL_ASSERT(member.merge(make_write(index % 32 * kLeafEntryCount + index / 32)));
+      if (index % 8 == 7) driver_.commit();
+    }
+    member.advance_to_snapshot(make_snapshot_marker(SnapshotId{1}, Sequence{++sequence_}));
+    member.set_retention({SnapshotId{1}, {}});
+    KEEL_ASSERT(member.merge({.extent = make_trim_extent(++sequence_, 3, 600)}));
+    driver_.run_checkpoint();
+  }
+
   void mutate_member(MemberStore& member) {
     const ViewId view_id{sequence_ + 1};
     member.raise_promise(view_id);
@@ -86,7 +102,7 @@ class Sample {
     driver_.commit();
   }
 
-  StoreDriver driver_{DiskImage{kDeviceBytes, kDeviceBytes}};
+  StoreDriver driver_{DiskImage{kDeviceBytes, kDeviceBytes}, kJournalOptions};
   std::uint64_t sequence_ = 0;
   SnapshotId last_snapshot_id_{};
   std::set<std::uint32_t> data_checksums_;
@@ -173,7 +189,7 @@ void run_input(Input& input) {
   for (unsigned count = 1 + input.take_below(kMutationCountMax); count > 0; --count) {
     if (!input.is_exhausted()) mutate_image(input, image, sample.metadata_addresses);
   }
-  StoreDriver driver(image);
+  StoreDriver driver(image, kJournalOptions);
   try {
     exercise_store(input, driver);
   } catch (const std::runtime_error&) {

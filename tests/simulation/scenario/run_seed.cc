@@ -217,7 +217,9 @@ class Run {
 
 RunResult run_seed(std::uint64_t seed, TraceSink trace_sink) {
   Context context{Random{seed}.draw(), std::move(trace_sink)};
-  const Scenario scenario = draw_scenario(context.random);
+  Scenario scenario = draw_scenario(context.random);
+  // With the default, stores of this size would use no journal.
+  if (seed % 4 != 0) scenario.cluster.node.store.journal_threshold = 1;
   context.clock_drift_ppm = scenario.clock_drift_ppm;
   context.network.set_options(scenario.network);
   const ClusterOptions& cluster = scenario.cluster;

@@ -166,8 +166,9 @@ TEST(StoreImportTest, TakesNoLostBlockAndSharesTheOtherLeaves) {
     EXPECT_EQ(info.state, is_repaired ? BlockState::kData : BlockState::kZero);
     EXPECT_EQ(info.sequence, is_repaired ? data.sequence : Sequence{});
     EXPECT_EQ(driver.get_member(kImporterId).get_allocated_block_count(), is_repaired ? 91 : 90);
-    EXPECT_EQ(scenario.count_used_blocks(), block_count + (is_repaired ? 0 : 4))
-        << "expected at most a new leaf and a new root, and the space for their copies";
+    EXPECT_EQ(scenario.count_used_blocks(), block_count + (is_repaired ? 0 : 5))
+        << "expected at most a new leaf and a new root, the space for their copies, and a third "
+           "plane for the share count 4";
   }
 }
 

@@ -61,10 +61,11 @@ DiskImage draw_image(Random& random) {
   return {random.draw_chance(0.5) ? 0 : limit_bytes, limit_bytes, random.draw_below(2)};
 }
 
-StoreOptions draw_options(Random& random, bool omits_empty_trims) {
+StoreOptions draw_options(Random& random, bool omits_empty_trims, std::uint64_t journal_threshold) {
   return {.new_store_id = StoreId{random.draw() | 1},
           .log_bytes = random.draw_from<std::uint64_t>({4, 16, 128}) * kBlockBytes,
           .map_cache_bytes = random.draw_from<std::uint64_t>({1, 8, 1024}) * kBlockBytes,
+          .journal_threshold = journal_threshold,
           .omits_empty_trims = omits_empty_trims};
 }
 
@@ -72,10 +73,11 @@ class ModelRun {
  public:
   // The reference cannot predict which large trims a checkpoint omits, so only a run without
   // `omits_empty_trims` compares the sequences of their blocks exactly.
-  ModelRun(std::uint64_t seed, bool omits_empty_trims)
+  ModelRun(std::uint64_t seed, bool omits_empty_trims, std::uint64_t journal_threshold)
       : omits_empty_trims_(omits_empty_trims),
         random_(seed),
-        driver_{draw_image(random_), draw_options(random_, omits_empty_trims), seed} {}
+        driver_{draw_image(random_), draw_options(random_, omits_empty_trims, journal_threshold),
+                seed} {}
 
   unsigned get_omitted_trim_count() const { return omitted_trim_count_; }
 
@@ -471,13 +473,14 @@ std::uint64_t read_environment_number(const char* name, std::uint64_t default_va
 }
 
 // Returns the count of omitted trims in the final states.
-unsigned run_seeds(bool omits_empty_trims) {
+unsigned run_seeds(bool omits_empty_trims,
+                   std::uint64_t journal_threshold = StoreOptions{}.journal_threshold) {
   const std::uint64_t first_seed = read_environment_number("KEEL_STORE_FIRST_SEED", 0);
   const std::uint64_t end_seed = first_seed + read_environment_number("KEEL_STORE_SEED_COUNT", 32);
   unsigned omitted_trim_count = 0;
   for (std::uint64_t seed = first_seed; seed < end_seed && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE("KEEL_STORE_FIRST_SEED=" + std::to_string(seed));
-    ModelRun run(seed, omits_empty_trims);
+    ModelRun run(seed, omits_empty_trims, journal_threshold);
     EXPECT_NO_THROW(run.run_operations());
     omitted_trim_count += run.get_omitted_trim_count();
   }
@@ -493,8 +496,13 @@ TEST(StoreModelTest, MatchesReferenceExceptForOmittedTrims) {
   }
 }
 
+TEST(StoreModelTest, MatchesReferenceWithJournals) {
+  run_seeds(false, /*journal_threshold=*/1);
+  run_seeds(true, /*journal_threshold=*/2);
+}
+
 TEST(StoreModelTest, SeedReproducesRun) {
-  EXPECT_EQ(ModelRun(5, true).run_operations(), ModelRun(5, true).run_operations());
+  EXPECT_EQ(ModelRun(5, true, 1).run_operations(), ModelRun(5, true, 1).run_operations());
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <stdexcept>
 
 #include "common/base/checksum.h"
+#include "data_plane/store/codec.h"
 
 namespace keel::store {
 namespace {
@@ -87,6 +88,22 @@ void StoreDriver::run_until_idle() {
 void StoreDriver::commit() {
   const CommitIndex index = store_->request_commit();
   run_until([&] { return store_->get_durable_index() >= index; });
+}
+
+void StoreDriver::run_checkpoint() {
+  const auto get_position = [this] {
+    std::array<std::byte, kBlockBytes> block{};
+    image_.read_block(1, block);
+    return Decoder{block}.read<Superblock>().checkpoint_position;
+  };
+  commit();
+  const DeviceLoad load = store_->get_device_load();
+  const bool is_running = store_->get_background_deadline() <= now_ ||
+                          load.reads.request_count + load.writes.request_count > 0;
+  for (int count = is_running ? 2 : 1; count > 0; --count) {
+    for (const LogPosition position = get_position(); get_position() == position; commit())
+      store_->set_generation(store_->get_generation());
+  }
 }
 
 MemberStore& StoreDriver::create_member(std::uint64_t member_id, MemberRole role) {

@@ -12,6 +12,11 @@ namespace keel::store {
 inline constexpr std::uint64_t kMebibyte = 1 << 20;
 inline constexpr StoreOptions kTinyOptions{
     .new_store_id = StoreId{77}, .log_bytes = 64 << 10, .map_cache_bytes = 32 << 10};
+// Checkpoints use the journals however few pages they dirty.
+inline constexpr StoreOptions kJournalOptions{.new_store_id = StoreId{77},
+                                              .log_bytes = 64 << 10,
+                                              .map_cache_bytes = 32 << 10,
+                                              .journal_threshold = 1};
 
 template <typename Base>
 struct Tracked : Base {
@@ -51,6 +56,8 @@ class StoreDriver {
   void run_until(const std::function<bool()>& condition);
   void run_until_idle();
   void commit();
+  // Commits until a checkpoint includes all earlier mutations. The store is not idle meanwhile.
+  void run_checkpoint();
 
   MemberStore& create_member(std::uint64_t member_id, MemberRole role = MemberRole::kReplica);
   MemberStore& create_clone(std::uint64_t member_id, MemberStore& parent, Sequence origin);

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "data_plane/store/delta.h"
+#include "data_plane/store/journal.h"
+
+namespace keel::store {
+
+// The updates of one layer that checkpoints have saved without merging them into its tree. They lie
+// between the tree and the deltas. None is a repair, and only checkpoints change them.
+class Backlog {
+ public:
+  struct Entry {
+    Key key : kKeyBits;
+    RunIndex run_index : Journal::kRunIndexBits;  // The entry holds a reference to that run.
+    MapEntry version;
+  };
+
+  Backlog(std::uint32_t backlog_id, std::pmr::memory_resource* memory)
+      : id(backlog_id), trims(memory) {}
+
+  // Keeps the entry with the higher sequence, or the present one. Returns the other, if any.
+  std::optional<Entry> insert(const Entry& entry);
+  // `entries` are ascending, and above all present ones. They must include whole groups.
+  void append_entries(std::span<const Entry> entries);
+  // Moves a bounded number of the first entries in [first_key, end_key) to `output`, and none only
+  // if there are none. Both keys are multiples of kLeafEntryCount.
+  void extract_entries(Key first_key, Key end_key, std::vector<Entry>& output);
+
+  Version find_version(Key key) const;
+  // May show blocks up to `after_sequence` as never written, which makes the run longer.
+  Run find_run(Key key, Sequence after_sequence) const;
+  // Returns the end of the leaf that has the count-th entry from `first_key` on, or kKeyEnd.
+  Key find_end_key(Key first_key, std::uint64_t count) const;
+
+  std::uint64_t get_block_count() const { return block_count_; }
+  // See Layer::update_page_demand.
+  std::uint64_t count_paths() const { return leaf_count_ + 2 * trims.get_trims().size(); }
+  bool is_empty() const { return groups_.empty() && trims.is_empty(); }
+
+  // By key >> kGroupBits. None is empty, and each is in the order of its keys.
+  using Groups = absl::btree_map<Key, std::vector<Entry>>;
+  Groups& get_groups() { return groups_; }
+
+  const std::uint32_t id;
+  Delta trims;  // Only while the layer has a base.
+  // The layer's name as of the last checkpoint, unless it is deleted.
+  MemberId member_id{};
+  Sequence layer{};
+  bool is_deleted = false;
+
+  // The state of the round-robin merge.
+  Key next_key = 0;
+  std::uint64_t peak_block_count = 0;  // Since next_key was last zero.
+  double credit = 0;                   // In entries.
+  std::uint64_t quota = 0;             // The entries that the running checkpoint merges.
+  bool is_urgent = false;              // A fork should soon get its tree.
+
+ private:
+  // A group has about 50 entries in a uniformly written map.
+  static constexpr unsigned kGroupBits = 12;
+
+  static std::size_t find_index(const std::vector<Entry>& group, Key key);
+  static std::uint64_t count_leaves(std::span<const Entry> entries);
+
+  Groups groups_;
+  std::uint64_t block_count_ = 0;
+  std::uint64_t leaf_count_ = 0;
+};
+
+}  // namespace keel::store

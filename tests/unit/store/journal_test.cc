@@ -1,0 +1,383 @@
+// The backlogs and the planes' journal, on maps with many sparsely updated leaves.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "common/base/checksum.h"
+#include "data_plane/store/codec.h"
+#include "simulation/world/stored_root.h"
+#include "unit/store/image_editor.h"
+#include "unit/store/store_driver.h"
+
+namespace keel::store {
+namespace {
+
+using simulation::Random;
+using simulation::StoredRoot;
+using testing::Contains;
+using testing::Field;
+using testing::Ne;
+
+// The sequence of each block with data.
+using Blocks = std::map<std::uint64_t, Sequence>;
+
+class JournalScenario {
+ public:
+  explicit JournalScenario(std::uint64_t seed = 1, std::uint64_t map_leaf_count = 400)
+      : driver({256 * kMebibyte, 256 * kMebibyte}, kJournalOptions, seed),
+        random(seed),
+        leaf_count(map_leaf_count) {
+    driver.wait_until_open();
+    driver.create_member(1);
+    layers[{1, kLiveLayer}];
+  }
+
+  void write_block(std::uint64_t member_id, std::uint64_t block) {
+    ASSERT_TRUE(
+        driver.get_member(member_id).merge(driver.make_write(make_data_extent(++sequence, block))));
+    layers[{member_id, kLiveLayer}][block] = Sequence{sequence};
+    driver.commit();
+  }
+  void write_random_blocks(std::uint64_t member_id, unsigned count) {
+    while (count-- > 0)
+      write_block(member_id,
+                  random.draw_below(leaf_count) * kLeafEntryCount + random.draw_below(16));
+  }
+  void trim_blocks(std::uint64_t member_id, std::uint64_t first_block, std::uint64_t count) {
+    ASSERT_TRUE(
+        driver.get_member(member_id).merge({make_trim_extent(++sequence, first_block, count)}));
+    std::erase_if(layers[{member_id, kLiveLayer}],
+                  [=](const auto& block) { return block.first - first_block < count; });
+  }
+  Sequence add_snapshot(std::uint64_t member_id) {
+    const Sequence layer{++sequence};
+    driver.get_member(member_id).advance_to_snapshot(
+        make_snapshot_marker(SnapshotId(sequence), layer));
+    layers[{member_id, layer}] = layers[{member_id, kLiveLayer}];
+    return layer;
+  }
+  void add_clone(std::uint64_t member_id, std::uint64_t parent_id, Sequence origin) {
+    driver.create_clone(member_id, driver.get_member(parent_id), origin);
+    layers[{member_id, kLiveLayer}] = layers[{parent_id, origin}];
+  }
+  void delete_snapshots(std::uint64_t member_id) {
+    driver.get_member(member_id).set_retention({SnapshotId(sequence), {}});
+    layers.erase(layers.lower_bound({member_id, {}}), layers.find({member_id, kLiveLayer}));
+  }
+  void delete_member(std::uint64_t member_id) {
+    driver.get_store().delete_member(MemberId{member_id});
+    layers.erase(layers.lower_bound({member_id, {}}), layers.lower_bound({member_id + 1, {}}));
+  }
+
+  StoredRoot read_root() { return simulation::read_stored_root(driver.get_image()); }
+  std::uint64_t count_used_blocks() {
+    const StoreUsage usage = driver.get_store().get_usage();
+    return usage.capacity_block_count - usage.free_block_count;
+  }
+  void crash() {
+    driver.commit();
+    ASSERT_EQ(driver.reopen(), StoreStatus::kReady) << driver.get_store().get_error();
+  }
+
+  // Lists every layer, and reads every seventh block.
+  void expect_layers() {
+    for (const auto& [name, expected] : layers) {
+      MemberStore& member = driver.get_member(name.first);
+      Blocks listed;
+      for (const Extent& extent : driver.list_extents(member, {}, name.second)) {
+        if (extent.kind == ExtentKind::kData) listed[extent.first_block] = extent.sequence;
+      }
+      ASSERT_EQ(listed, expected) << "member_id=" << name.first;
+      for (const auto& [block, version] : expected) {
+        if (to_integer(version) % 7 != 0) continue;
+        const BlockInfo info = driver.read_block(member, block, name.second);
+        ASSERT_EQ(info.state, BlockState::kData);
+        ASSERT_EQ(info.checksum, get_content_checksum(to_integer(version), block));
+      }
+    }
+  }
+  void expect_no_leak() {
+    while (!layers.empty()) delete_member(layers.begin()->first.first);
+    driver.commit();
+    driver.run_until_idle();
+    EXPECT_EQ(count_used_blocks(), 0);
+  }
+
+  StoreDriver driver;
+  Random random;
+  std::uint64_t leaf_count;
+  std::uint64_t sequence = 0;
+  std::map<std::pair<std::uint64_t, Sequence>, Blocks> layers;  // By member_id and layer.
+};
+
+std::uint64_t count_pages(const std::vector<std::vector<BlockPointer>>& runs) {
+  std::uint64_t page_count = 0;
+  for (const auto& run : runs) page_count += run.size();
+  return page_count;
+}
+
+bool has_waiting_fork(const StoredRoot& root) {
+  return std::ranges::any_of(root.backlogs,
+                             [](const StoredBacklog& backlog) { return backlog.base_id != 0; });
+}
+
+TEST(StoreJournalTest, ScatteredWritesShareLeavesAndSurviveACrash) {
+  JournalScenario scenario{1, 2000};
+  scenario.write_random_blocks(1, 8000);
+  scenario.crash();
+  scenario.write_random_blocks(1, 4000);
+  // With one leaf for each write, it would be above 3.
+  EXPECT_LT(scenario.driver.get_device().get_statistics().written_block_count, 4000 * 2.95);
+  EXPECT_GT(scenario.read_root().backlog_runs.size(), 3);
+  scenario.crash();
+  scenario.expect_layers();
+  scenario.expect_no_leak();
+}
+
+TEST(StoreJournalTest, IdleStoreEmptiesItsJournalsAlsoAfterARestart) {
+  JournalScenario scenario;
+  scenario.write_random_blocks(1, 2000);
+  scenario.driver.run_checkpoint();
+  scenario.crash();
+  ASSERT_FALSE(scenario.read_root().backlogs.empty());
+  scenario.driver.run_until_idle();
+  const StoredRoot root = scenario.read_root();
+  EXPECT_TRUE(root.backlogs.empty() && root.backlog_runs.empty() && root.plane_runs.empty());
+  EXPECT_EQ(scenario.driver.get_member(1).get_allocated_block_count(),
+            scenario.layers.begin()->second.size());
+}
+
+TEST(StoreJournalTest, JournalIsBoundedIfUpdatesReplaceEachOtherOrPrecedeTheMerge) {
+  for (const bool is_strided : {false, true}) {
+    JournalScenario scenario;
+    scenario.write_block(1, kStripeBlockCountMax - 1);  // Only a whole pass merges it.
+    for (std::uint64_t index = 0; index < 12'000; ++index)
+      scenario.write_block(1, (is_strided ? index : index % 300) * kLeafEntryCount);
+    // The target is 682 entries, or 4 pages. All updates take 70.
+    EXPECT_THAT(count_pages(scenario.read_root().backlog_runs),
+                testing::AllOf(testing::Gt(0), testing::Lt(30)))
+        << "is_strided=" << is_strided;
+  }
+}
+
+TEST(StoreJournalTest, TrimFreesTheBacklogWithTheNextCheckpoint) {
+  JournalScenario scenario;
+  scenario.write_random_blocks(1, 2000);
+  scenario.trim_blocks(1, 1, kStripeBlockCountMax - 1);
+  scenario.driver.run_checkpoint();
+  EXPECT_LE(scenario.driver.get_member(1).get_allocated_block_count(), 1);
+  scenario.crash();
+  scenario.expect_layers();
+  scenario.expect_no_leak();
+}
+
+TEST(StoreJournalTest, ReclaimingSpaceMergesEverything) {
+  JournalScenario scenario;
+  scenario.write_random_blocks(1, 2000);
+  scenario.add_snapshot(1);
+  scenario.driver.run_checkpoint();
+  ASSERT_TRUE(has_waiting_fork(scenario.read_root()));
+  const TimePoint start_time = scenario.driver.get_time();
+  scenario.driver.run_until([&] {
+    return !scenario.driver.get_store().reclaim_space() || scenario.read_root().backlogs.empty();
+  });
+  EXPECT_THAT(scenario.read_root().backlogs, testing::IsEmpty());
+  EXPECT_LT(scenario.driver.get_time() - start_time, 1s);
+}
+
+TEST(StoreJournalTest, ForksWaitForADeletedSnapshotAndThenShareItsTree) {
+  JournalScenario scenario;
+  scenario.write_random_blocks(1, 2000);
+  const Sequence origin = scenario.add_snapshot(1);
+  for (std::uint64_t member_id = 2; member_id < 50; ++member_id)
+    scenario.add_clone(member_id, 1, origin);
+  scenario.delete_member(1);
+  scenario.driver.run_checkpoint();
+  scenario.crash();
+  EXPECT_THAT(scenario.read_root().backlogs, Contains(Field(&StoredBacklog::is_deleted, 1)));
+  EXPECT_THAT(scenario.read_root().backlogs,
+              Contains(Field(&StoredBacklog::base_id, Ne(0))).Times(48));
+  scenario.driver.run_until_idle();
+  EXPECT_LT(scenario.count_used_blocks(), scenario.layers.begin()->second.size() + 2 * 410 + 20);
+  scenario.expect_layers();
+  scenario.expect_no_leak();
+}
+
+TEST(StoreJournalTest, RepairAndImportDoNotWaitForTheRoundRobinMerge) {
+  for (const bool is_repair : {false, true}) {
+    JournalScenario scenario;
+    StoreDriver& driver = scenario.driver;
+    scenario.write_random_blocks(1, 2000);
+    const Sequence origin = scenario.add_snapshot(1);
+    driver.run_checkpoint();
+    ASSERT_TRUE(has_waiting_fork(scenario.read_root()));
+    Tracked<ImportOperation> import;
+    if (is_repair) {
+      const auto [block, version] = *scenario.layers.begin()->second.rbegin();
+      ASSERT_TRUE(driver.get_member(1).repair(
+          driver.make_write(make_data_extent(to_integer(version), block)), kLiveLayer));
+      driver.run_checkpoint();
+    } else {
+      import.member_id = driver.create_member(2).get_record().member_id;
+      import.sources = {{ MemberId{1}, origin, origin }};
+      driver.get_store().import_blocks(import);
+      driver.run_until([&] { return import.is_complete; });
+      scenario.layers[{2, kLiveLayer}] = scenario.layers[{1, origin}];
+    }
+    scenario.crash();
+    EXPECT_FALSE(has_waiting_fork(scenario.read_root()));
+    scenario.expect_layers();
+    scenario.expect_no_leak();
+  }
+}
+
+TEST(StoreJournalTest, RandomSnapshotsClonesAndTrimsSurviveCrashes) {
+  unsigned waiting_count = 0;
+  for (std::uint64_t seed = 0; seed < 8 && !HasFailure(); ++seed) {
+    SCOPED_TRACE("seed=" + std::to_string(seed));
+    JournalScenario scenario{seed};
+    Random& random = scenario.random;
+    scenario.write_random_blocks(1, 600);
+    for (std::uint64_t step = 2; step < 60 && !HasFailure(); ++step) {
+      const auto [member_id, layer] =
+          std::next(scenario.layers.begin(), random.draw_below(scenario.layers.size()))->first;
+      const std::uint64_t choice =
+          scenario.layers.size() > 10 ? 5 + step % 2 : random.draw_below(7);
+      if (choice < 2) scenario.add_snapshot(member_id);
+      if (choice == 2 && layer != kLiveLayer) scenario.add_clone(step, member_id, layer);
+      if (choice == 3)
+        scenario.trim_blocks(member_id, random.draw_below(100'000),
+                             random.draw_from({1, 300, 9000}));
+      if (choice == 5) scenario.delete_snapshots(member_id);
+      scenario.write_random_blocks(member_id, random.draw_from({0, 10, 200}));
+      if (choice == 6 &&
+          scenario.layers.begin()->first.first != scenario.layers.rbegin()->first.first)
+        scenario.delete_member(member_id);
+      if (!random.draw_chance(0.3)) continue;
+      for (std::uint64_t count = random.draw_below(300); count > 0; --count)
+        scenario.driver.run_step();
+      scenario.crash();
+      waiting_count += has_waiting_fork(scenario.read_root()) ? 1 : 0;
+      if (random.draw_chance(0.3)) scenario.expect_layers();
+    }
+    scenario.expect_layers();
+    scenario.expect_no_leak();
+  }
+  EXPECT_GT(waiting_count, 10);
+}
+
+class CorruptJournalTest : public testing::TestWithParam<bool> {
+ protected:
+  // Flips a bit in the newest run of one journal.
+  void SetUp() override {
+    do {
+      scenario_.write_random_blocks(1, 700);
+      scenario_.driver.run_checkpoint();
+    } while (scenario_.read_root().plane_runs.empty() && scenario_.sequence < 10'000);
+    scenario_.crash();
+    const StoredRoot root = scenario_.read_root();
+    const auto& runs = GetParam() ? root.backlog_runs : root.plane_runs;
+    ASSERT_FALSE(runs.empty());
+    scenario_.driver.get_image().flip_bit(runs.back().back().address, 100);
+  }
+
+  JournalScenario scenario_;
+};
+
+TEST_P(CorruptJournalTest, RecoveryReportsIt) {
+  EXPECT_EQ(scenario_.driver.reopen(), StoreStatus::kDamaged);
+}
+
+TEST_P(CorruptJournalTest, VerificationReplacesIt) {
+  StoreDriver& driver = scenario_.driver;
+  Store& store = driver.get_store();
+  for (std::uint64_t count = store.count_checkpoint_pages();
+       count > 0 && store.get_corrupt_page_count() == 0; --count) {
+    store.verify_checkpoint_page();
+    driver.run_until([&] { return store.get_device_load().reads.request_count == 0; });
+  }
+  ASSERT_EQ(store.get_corrupt_page_count(), 1);
+  driver.run_checkpoint();
+  scenario_.crash();
+  EXPECT_FALSE(scenario_.read_root().backlogs.empty());
+  scenario_.expect_layers();
+  scenario_.expect_no_leak();
+}
+
+INSTANTIATE_TEST_SUITE_P(StoreJournalTest, CorruptJournalTest, testing::Bool());
+
+// Rewrites the checkpoint of an idle store of one region in format 2.
+void convert_to_format_2(simulation::DiskImage& image) {
+  StoredRoot root = simulation::read_stored_root(image);
+  std::vector<LegacySharePage> share_pages(kRegionBlockCount / LegacySharePage{}.size());
+  for (const StoredPlanePage& page : std::span{root.plane_pages}.subspan(1)) {
+    const Bitmap bits = simulation::read_plane(image, root, page);
+    for (Address address = 0; address < kRegionBlockCount; ++address)
+      share_pages[address / 2048][address % 2048] |=
+          test_bit(bits, address) ? 1 << (page.index - 1) : 0;
+  }
+  Address address = image.list_written_blocks().back();
+  const auto write_page = [&](const auto& page) {
+    image.write_block(++address, get_object_bytes(page));
+    return BlockPointer{address, compute_checksum(get_object_bytes(page))};
+  };
+  std::vector<BlockPointer> pointers{root.plane_pages.front().pointer};
+  for (const LegacySharePage& page : share_pages) pointers.push_back(write_page(page));
+  pointers.insert(pointers.end(), root.buckets.begin(), root.buckets.end());
+  root.header.plane_page_count = 1;
+  root.header.legacy_share_page_count = share_pages.size();
+
+  Block block{};
+  const Bytes pointer_bytes = std::as_bytes(std::span{pointers});
+  store_value(block, 0, ChainHeader{.payload_bytes = sizeof(RootHeader) + pointer_bytes.size()});
+  store_value(block, sizeof(ChainHeader), root.header);
+  std::memcpy(&block[sizeof(ChainHeader) + sizeof(RootHeader)], pointer_bytes.data(),
+              pointer_bytes.size());
+  root.superblock.root = write_page(block);
+  root.superblock.version = 2;
+  block = {};
+  store_value(block, 0, root.superblock);
+  for (const Address copy : {0, 1}) rewrite_block(image, copy, block);
+}
+
+// tests/cluster/test_released_state.py opens stores that the releases wrote.
+TEST(StoreJournalTest, CrashDuringTheMigrationFromFormat2LosesNothing) {
+  JournalScenario scenario{1, 20};
+  scenario.write_random_blocks(1, 100);
+  const Sequence origin = scenario.add_snapshot(1);
+  for (std::uint64_t member_id = 2; member_id < 8; ++member_id) {
+    scenario.add_clone(member_id, 1, origin);
+    scenario.write_random_blocks(member_id, 10);
+  }
+  StoreDriver& driver = scenario.driver;
+  driver.run_until_idle();
+  convert_to_format_2(driver.get_image());
+  const simulation::DiskImage image = driver.get_image();
+  const auto layers = scenario.layers;
+
+  std::uint32_t version = 2;
+  for (unsigned step_count = 0; version == 2 && step_count < 1000 && !HasFailure(); ++step_count) {
+    SCOPED_TRACE("step_count=" + std::to_string(step_count));
+    driver.get_image() = image;
+    scenario.layers = layers;
+    driver.crash();
+    for (unsigned count = 0; count < step_count; ++count) driver.run_step();
+    ASSERT_EQ(driver.reopen(), StoreStatus::kReady);
+    Block block;
+    driver.get_image().read_block(0, block);
+    version = Decoder{block}.read<Superblock>().version;
+    // Wrong share counts would free the blocks of the other members, for these writes to replace.
+    scenario.delete_member(1);
+    scenario.delete_member(2);
+    driver.run_until_idle();
+    scenario.write_random_blocks(3, 30);
+    scenario.expect_layers();
+    scenario.expect_no_leak();
+  }
+  EXPECT_EQ(version, kFormatVersion);
+}
+
+}  // namespace
+}  // namespace keel::store
