@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/base/prefetch.h"
 #include "data_plane/rpc/multiplexer.h"
 
 namespace keel::rpc {
@@ -13,6 +14,8 @@ class Connection : private MessageReceiver::Sink, public ListNode<OutputTag> {
 
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
+
+  [[gnu::always_inline]] void prefetch() const { prefetch_bytes(this, kHotBytes); }
 
   std::uint32_t get_id() const { return id_; }
   // The largest packet that the connection sends at present.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/base/assert.h"
-#include "common/base/prefetch.h"
 #include "data_plane/rpc/connection.h"
 
 namespace keel::rpc {
@@ -128,7 +127,7 @@ Duration Multiplexer::receive_packets(Port& port) {
     const std::size_t index = header.connection_id % kConnectionCountMax;
     if (index != std::exchange(previous_index, index) && index < connections_.size() &&
         connections_[index] != nullptr) {
-      prefetch_bytes(connections_[index], Connection::kHotBytes);
+      connections_[index]->prefetch();
     }
   }
 

@@ -30,8 +30,8 @@ class RandomSchedule {
           random_.draw_duration({}, random_.draw_from<Duration>({50us, 1ms, 50ms})));
     }
     end_faults();
-    // The last replayed packets arrive in this time.
-    world_.loop.run_for(10s);
+    // This is less than kKeepaliveInterval, whose probe would hide a missing timeout.
+    world_.loop.run_for(4s);
     for (Caller& caller : callers_) {
       world_.check_condition(caller.get_unanswered_count() == 0,
                              "a request is unanswered after the faults", 0);

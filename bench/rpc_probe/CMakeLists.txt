@@ -1,0 +1,3 @@
+add_executable(keel_rpc_probe main.cc)
+target_link_libraries(keel_rpc_probe PRIVATE keel_reactor keel_rpc keel_transport CLI11::CLI11
+                                             fmt::fmt)
