@@ -2,7 +2,8 @@
 // data_plane/transport. The protocols alternate, and each row is one run.
 //
 // A lone exchange is the only one in flight, on a random one of 300 or 3,000 connections. Its
-// CPU time is that of the core's working polls; "own" leaves out the port's receive and flush calls.
+// CPU time is that of the core's working polls; "own" leaves out the port's receive and flush
+// calls.
 
 #include <fmt/format.h>
 
@@ -78,11 +79,14 @@ void run_case(const Options& options, const Case& load, std::size_t mtu_bytes,
   server_thread.join();
 
   const auto count = static_cast<double>(reply_count);
-  const auto divide = [&](Duration time) { return static_cast<double>(time.count()) / 1e3 / count; };
-  fmt::print("{:36} {:9.0f} {:6.2f} {:7.2f} {:6.2f} {:7.2f} {:6.2f}\n", name, count / options.seconds,
-             count * load.workload.block_count * kBlockBytes / options.seconds / 1e9,
-             divide(server_times.busy_time), divide(server_times.busy_time - server_times.port_time),
-             divide(client_times.busy_time), divide(client_times.busy_time - client_times.port_time));
+  const auto divide = [&](Duration time) {
+    return static_cast<double>(time.count()) / 1e3 / count;
+  };
+  fmt::print(
+      "{:36} {:9.0f} {:6.2f} {:7.2f} {:6.2f} {:7.2f} {:6.2f}\n", name, count / options.seconds,
+      count * load.workload.block_count * kBlockBytes / options.seconds / 1e9,
+      divide(server_times.busy_time), divide(server_times.busy_time - server_times.port_time),
+      divide(client_times.busy_time), divide(client_times.busy_time - client_times.port_time));
   std::fflush(stdout);
 }
 
@@ -98,13 +102,14 @@ void run_cases(const Options& options) {
       {"4 KiB reads", {.is_bulk = true, .depth = 128}},
       {"4 KiB writes", {.is_write = true, .is_bulk = true, .depth = 128}},
       {"64 KiB reads", {.is_bulk = true, .block_count = kChunkBlockCount, .depth = 16}},
-      {"64 KiB writes", {.is_write = true, .is_bulk = true, .block_count = kChunkBlockCount, .depth = 16}}};
+      {"64 KiB writes",
+       {.is_write = true, .is_bulk = true, .block_count = kChunkBlockCount, .depth = 16}}};
   for (const Case& load : cases) {
     for (unsigned repeat = 0; repeat < options.repeat_count; ++repeat) {
       for (const std::size_t mtu_bytes : {9000, 1500}) {
         // Its packets do not mix messages, so it is no limit for batches of small ones.
         if (!load.workload.is_bulk || load.workload.block_count > 1)
-        run_case<BareProtocol>(options, load, mtu_bytes, "bare");
+          run_case<BareProtocol>(options, load, mtu_bytes, "bare");
         run_case<RpcProtocol>(options, load, mtu_bytes, "rpc");
       }
       if (load.workload.is_bulk) run_case<TcpProtocol>(options, load, 65'536, "tcp");

@@ -9,8 +9,8 @@
 #include "data_plane/transport/connection.h"
 #include "timed_core.h"
 
-// Each protocol has a Server, and a Client that sends it reads or writes. Like a shard, a server fills
-// a buffer for each read and keeps the data of each write in one.
+// Each protocol has a Server, and a Client that sends it reads or writes. Like a shard, a server
+// fills a buffer for each read and keeps the data of each write in one.
 
 namespace keel::rpc_probe {
 
@@ -51,7 +51,8 @@ struct RpcProtocol {
           : core(server_core), connection(client), workload(requests) {}
 
       void on_request(const rpc::Message& request) override {
-        const Buffer data = request.buffer ? request.buffer->share() : core.buffers.copy(request.data);
+        const Buffer data =
+            request.buffer ? request.buffer->share() : core.buffers.copy(request.data);
         KEEL_ASSERT(data.get_block_count() == workload.get_request_block_count());
         connection.send_reply({kHead}, fill_buffer(core.buffers, workload.get_reply_block_count()),
                               {.urgency = request.urgency});
@@ -67,7 +68,8 @@ struct RpcProtocol {
 
   class Client final : private rpc::ConnectionObserver {
    public:
-    Client(TimedCore& core, const Endpoint& server, const Workload& workload, ReplyCallback& callback)
+    Client(TimedCore& core, const Endpoint& server, const Workload& workload,
+           ReplyCallback& callback)
         : workload_(workload),
           callback_(callback),
           client_(core.scheduler, core.buffers, core, {.seed = {2}}),
@@ -82,9 +84,10 @@ struct RpcProtocol {
     void send_request(std::size_t peer_index, const Buffer& data) {
       rpc::ClientConnection& connection = *connections_[peer_index];
       connection.prefetch();
-      const rpc::MessageId id = connection.send_request(
-          {kHead}, data,
-          {workload_.is_bulk ? rpc::Urgency::kBulk : rpc::Urgency::kPrompt, last_writes_[peer_index]});
+      const rpc::MessageId id =
+          connection.send_request({kHead}, data,
+                                  {workload_.is_bulk ? rpc::Urgency::kBulk : rpc::Urgency::kPrompt,
+                                   last_writes_[peer_index]});
       if (workload_.is_write) last_writes_[peer_index] = id;
     }
 
@@ -144,7 +147,8 @@ struct TcpProtocol {
       if (!socket) return {};
       ends_.emplace_back(context_, std::move(socket), [this, index = ends_.size()](auto& frame) {
         const Buffer data = core_.buffers.copy(frame.data);
-        ends_[index].send_frame(workload_, fill_buffer(core_.buffers, workload_.get_reply_block_count()));
+        ends_[index].send_frame(workload_,
+                                fill_buffer(core_.buffers, workload_.get_reply_block_count()));
       });
       return {};
     }
@@ -159,12 +163,15 @@ struct TcpProtocol {
 
   class Client {
    public:
-    Client(TimedCore& core, const Endpoint& server, const Workload& workload, ReplyCallback& callback)
+    Client(TimedCore& core, const Endpoint& server, const Workload& workload,
+           ReplyCallback& callback)
         : workload_(workload),
           context_(core.scheduler),
           end_(context_, core.connect(server), [&callback](auto& /*frame*/) { callback(); }) {}
 
-    void send_request(std::size_t /*peer_index*/, const Buffer& data) { end_.send_frame(workload_, data); }
+    void send_request(std::size_t /*peer_index*/, const Buffer& data) {
+      end_.send_frame(workload_, data);
+    }
 
    private:
     const Workload& workload_;
@@ -222,7 +229,8 @@ struct BareProtocol {
         : end_(core, listener->open_packet_port(io::Fragmentation::kForbidden),
                [this, &core, &workload](const Endpoint& source) {
                  const Buffer data = fill_buffer(core.buffers, workload.block_count);
-                 workload.is_write ? end_.send_message(source, {}) : end_.send_message(source, data);
+                 workload.is_write ? end_.send_message(source, {})
+                                   : end_.send_message(source, data);
                }) {}
 
    private:
@@ -231,12 +239,15 @@ struct BareProtocol {
 
   class Client {
    public:
-    Client(TimedCore& core, const Endpoint& server, const Workload& /*workload*/, ReplyCallback& callback)
+    Client(TimedCore& core, const Endpoint& server, const Workload& /*workload*/,
+           ReplyCallback& callback)
         : server_(server),
           end_(core, core.open_packet_port(kAnyIpv4Endpoint, io::Fragmentation::kForbidden),
                [&callback](const Endpoint& /*source*/) { callback(); }) {}
 
-    void send_request(std::size_t /*peer_index*/, const Buffer& data) { end_.send_message(server_, data); }
+    void send_request(std::size_t /*peer_index*/, const Buffer& data) {
+      end_.send_message(server_, data);
+    }
 
    private:
     const Endpoint server_;

@@ -102,6 +102,9 @@ void ClientConnection::on_arrival(const Arrival& arrival) {
   receive_time_ = now;
   timeout_count_ = 0;
   awaits_probe_answer_ = is_last_probe_refused_ = was_probe_refused_ = false;
+  const bool has_new_status = arrival.is_newest && server_status_ != header.server_status;
+  if (has_new_status) server_status_ = header.server_status;
+  if (has_new_status && is_late() == mtu_.is_blocked()) observer_.on_health_change();
   set_late(mtu_.is_blocked());
 }
 
@@ -130,7 +133,7 @@ void ClientConnection::on_sweep() {
   if (get_time() >= hello_time_ + kSweepInterval) reconnect_backoff_.reset();
   // The server keeps the last replies until it hears of their arrival.
   if (has_unacknowledged_input() && get_time() >= receive_time_ + kSweepInterval) request_ack();
-  if (get_time() >= receive_time_ + kKeepaliveInterval) request_probe();
+  if (server_status_ != 0 || get_time() >= receive_time_ + kKeepaliveInterval) request_probe();
   sweep_count_ = uses_tcp() || mtu_.needs_probes() ? sweep_count_ + 1 : 0;
   if (std::has_single_bit(sweep_count_) ||
       (sweep_count_ > 0 && sweep_count_ % kDiscoverySweepCountMax == 0)) {
@@ -241,6 +244,7 @@ void ClientConnection::disconnect() {
   end_session();
   is_established_ = is_reset_due_ = false;
   awaits_probe_answer_ = is_last_probe_refused_ = was_probe_refused_ = false;
+  server_status_ = 0;
   unanswered_counts_ = {};
   backoff_counts_ = {};
   late_since_ = std::min(late_since_, get_time());
@@ -394,7 +398,7 @@ void ClientConnection::handle_timeout() {
 void ClientConnection::set_late(bool is_now_late) {
   if (is_now_late == is_late()) return;
   late_since_ = is_now_late ? get_time() : kNever;
-  observer_.on_lateness_change();
+  observer_.on_health_change();
 }
 
 }  // namespace keel::rpc

@@ -20,8 +20,8 @@ class ConnectionObserver {
   // The connection was established, and now reconnects. Each unanswered request may or may not have
   // reached its handler, and none will be answered. Earlier MessageIds are void.
   virtual void on_disconnect() = 0;
-  // The result of is_late() has changed, for another reason than the two events above.
-  virtual void on_lateness_change() {}
+  // The result of is_late or get_server_status has changed, but not by one of the events above.
+  virtual void on_health_change() {}
   // The server shares no version or level with the client, which keeps trying.
   virtual void on_incompatible_server(const Offer& /*offer*/) {}
 };
@@ -50,6 +50,8 @@ class ClientConnection final : public Connection {
   TimePoint get_late_since() const { return late_since_; }
   // Returns the silence after which a prompt request makes the server late.
   Duration get_timeout() const { return get_timeout(Urgency::kPrompt); }
+  // See Server::set_status. While it is not zero, an idle connection asks once in kSweepInterval.
+  std::uint16_t get_server_status() const { return server_status_; }
   const CongestionWindow& get_window() const { return window_; }
 
   // Sends a probe that is as large as data needs, unless one has just been sent.
@@ -95,6 +97,7 @@ class ClientConnection final : public Connection {
   TimePoint late_since_;
   TimePoint receive_time_;
   std::uint32_t credit_bytes_ = CongestionWindow::kInitialBytes;
+  std::uint16_t server_status_ = 0;
   std::uint8_t timeout_count_ = 0;  // Since the last packet.
   // By Urgency: the probes that have found nothing missing since the last request or reply.
   std::array<std::uint8_t, 2> backoff_counts_{};

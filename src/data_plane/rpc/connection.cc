@@ -46,8 +46,8 @@ void Connection::end_session() {
   id_ = multiplexer_.add_connection(*this);
 }
 
-Connection::ReceiveResult Connection::receive_packet(const PacketHeader& header, Bytes packet,
-                                                     const Path& source) {
+ReceiveResult Connection::receive_packet(const PacketHeader& header, Bytes packet,
+                                         const Path& source) {
   Statistics& statistics = multiplexer_.statistics_;
   sender_.prefetch_oldest_fragment();
   const std::uint64_t number = expand_number(header.number, received_packets_.get_end());

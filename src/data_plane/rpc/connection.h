@@ -5,6 +5,8 @@
 
 namespace keel::rpc {
 
+enum class ReceiveResult { kAccepted, kForged, kReplayed, kViolation };
+
 // What both ends of a connection do alike: they authenticate and number packets, acknowledge them,
 // and fill them with the fragments of messages.
 class Connection : private MessageReceiver::Sink, public ListNode<OutputTag> {
@@ -31,8 +33,6 @@ class Connection : private MessageReceiver::Sink, public ListNode<OutputTag> {
     std::uint32_t missing_packet_count = 0;  // In the gap that precedes it.
     MessageSender::AckResult ack;
   };
-
-  enum class ReceiveResult { kAccepted, kForged, kReplayed, kViolation };
 
   Connection(Multiplexer& multiplexer, Role role);
   ~Connection() override;

@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/types/span.h>
+
 #include <cstdint>
-#include <initializer_list>
 
 #include "common/base/buffer_pool.h"
 #include "common/base/time.h"
@@ -55,6 +56,6 @@ struct Message {
 };
 
 // The concatenation of these parts is the head of a message.
-using HeadParts = std::initializer_list<Bytes>;
+using HeadParts = absl::Span<const Bytes>;
 
 }  // namespace keel::rpc

@@ -62,7 +62,10 @@ struct PacketHeader {
   std::uint32_t timestamp_us = 0;
   // From the client: the window. From the server: the credit, which limits the window.
   std::uint16_t window_kib = 0;
-  std::uint16_t path_packet_bytes = 0;  // From the client: the largest packet that both may send.
+  union {
+    std::uint16_t path_packet_bytes = 0;  // From the client: the largest that both may send.
+    std::uint16_t server_status;          // From the server. See Server::set_status.
+  };
 };
 static_assert(Packed<PacketHeader> && sizeof(PacketHeader) == 28);
 

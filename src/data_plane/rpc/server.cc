@@ -60,8 +60,10 @@ void ServerConnection::on_arrival(const Arrival& arrival) {
     // A probe may test a path that the client does not use yet.
     if (header.type != PacketType::kProbe) path_ = arrival.source;
   }
-  if (header.type == PacketType::kProbe)
+  if (header.type == PacketType::kProbe) {
+    ++server_.statistics_.probe_count;
     send_control_packet(PacketType::kProbeAnswer, arrival.source, header.packet_bytes);
+  }
   if (header.type == PacketType::kClose) close();
 }
 
@@ -71,6 +73,7 @@ void ServerConnection::complete_header(PacketHeader& header) {
   const std::uint64_t bytes_max = server_.options_.held_bytes_max;
   const std::uint64_t free_bytes = bytes_max - std::min(2 * server_.held_bytes_, bytes_max);
   header.window_kib = std::min<std::uint64_t>(free_bytes / 8 / 1024, UINT16_MAX);
+  header.server_status = server_.status_;
   if (const Duration hold_time = get_time() - receive_time_; hold_time < kTimestampHoldTimeMax) {
     header.flags |= kFlagTimestamp;
     header.timestamp_us = client_timestamp_us_ + hold_time / 1us;
@@ -130,7 +133,7 @@ void Server::on_packet(const PacketHeader& header, Bytes packet, const Path& sou
   if (connection == nullptr || connection->is_closed_) {
     ++statistics_.unknown_connection_packet_count;
   } else {
-    using enum Connection::ReceiveResult;
+    using enum ReceiveResult;
     const auto result = connection->receive_packet(header, packet, source);
     if (result == kViolation) connection->close();
     connection->update_held_bytes();

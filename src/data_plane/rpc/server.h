@@ -87,6 +87,9 @@ class Server final : public Multiplexer {
   // Tells all clients that their connections have ended.
   ~Server() override;
 
+  // Every packet carries `status`, so a client whose requests all wait hears it with its next
+  // probe.
+  void set_status(std::uint16_t status) { status_ = status; }
   std::uint64_t get_held_bytes() const { return held_bytes_; }
 
  private:
@@ -114,6 +117,7 @@ class Server final : public Multiplexer {
 
   const Options options_;
   const HandlerFactory create_handler_;
+  std::uint16_t status_ = 0;
   std::uint64_t held_bytes_ = 0;
   TimePoint handshake_budget_time_;  // The admitted handshakes have used the budget up to it.
   TimePoint last_retry_time_;

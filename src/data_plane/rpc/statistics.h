@@ -9,7 +9,7 @@ struct Statistics {
   std::uint64_t sent_packet_count = 0;
   std::uint64_t received_packet_count = 0;
   std::uint64_t lost_packet_count = 0;  // Sent packets whose fragments were sent again.
-  std::uint64_t probe_count = 0;
+  std::uint64_t probe_count = 0;        // Sent by a client, or answered by a server.
 
   // Packets that were dropped without any effect on a connection.
   std::uint64_t truncated_packet_count = 0;  // Its size is not the one in its header.

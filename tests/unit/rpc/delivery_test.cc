@@ -150,6 +150,20 @@ TEST_F(DeliveryTest, LongRequestNeitherAddsProbesToOthersNorSlowsTheirRepair) {
   ASSERT_TRUE(world.loop.run_until([&] { return caller.get_unanswered_count() == 1; }, 1ms));
 }
 
+TEST_F(DeliveryTest, StatusReachesAWaitingClientAtOnceAndItsEndAnIdleOne) {
+  connect();
+  std::vector<std::uint16_t> statuses;
+  caller.on_event = [&] { statuses.push_back(caller.connection.get_server_status()); };
+  echo.server->set_status(5);
+  caller.post_calls({.urgency = Urgency::kBulk, .service_time = 1ms});
+  world.loop.run_for(500us);
+  EXPECT_THAT(statuses, testing::ElementsAre(5));
+  ASSERT_TRUE(caller.wait_until_answered());
+  echo.server->set_status(0);
+  world.loop.run_for(kSweepInterval);
+  EXPECT_THAT(statuses, testing::ElementsAre(5, 0));
+}
+
 TEST_F(DeliveryTest, ProbesStayRareWhateverTheServiceTime) {
   connect();
   caller.set_closed_loop({.service_time = 5ms}, 1);

@@ -235,7 +235,7 @@ void Caller::on_disconnect() {
   on_event();
 }
 
-void Caller::on_lateness_change() {
+void Caller::on_health_change() {
   late_count += connection.is_late() ? 1 : 0;
   on_event();
 }

@@ -143,7 +143,7 @@ class Caller final : private ConnectionObserver {
   void on_established() override;
   void on_reply(const Message& reply) override;
   void on_disconnect() override;
-  void on_lateness_change() override;
+  void on_health_change() override;
   void on_incompatible_server(const Offer& offer) override { incompatible_offer = offer; }
   void fill_closed_loop();
 
