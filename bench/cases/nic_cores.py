@@ -1,8 +1,8 @@
 """Lets spare CPUs stand in for the NICs of a development cluster's virtual network.
 
-A veth delivers a packet on its sender's CPU, so a shard also pays for the bridge and for the
-client's receive path. With a NAPI thread on the bridge's port, another CPU does that work, as a NIC
-and another host would. A thread that polls without sleeping needs Linux 6.19.
+A veth delivers a packet on its sender's CPU, so a shard also pays for the client's receive path.
+With a NAPI thread on the veth's peer, another CPU does that work, as a NIC and another host would.
+A thread that polls without sleeping needs Linux 6.19.
 """
 
 import os
@@ -64,10 +64,10 @@ def start_nic_threads(directory: Path, cpus: Sequence[int]) -> None:
     """Gives each shard one of `cpus`. The threads end when the cluster's network is deleted."""
     cluster_id = tomllib.loads((directory / "dev-cluster.toml").read_text())["cluster_id"]
     for shard_number, cpu in enumerate(cpus):
-        bridge_port = f"keel{cluster_id[:7]}-{shard_number}"
+        host_interface = f"keel{cluster_id[:7]}-{shard_number}"
         # A veth uses NAPI only if the receiver has GRO and the sender has no TSO.
         for command in (f"ip netns exec keel-dev-{cluster_id}-{shard_number} "
                         "ethtool --offload eth0 tso off",
-                        f"ethtool --offload {bridge_port} gro on"):
+                        f"ethtool --offload {host_interface} gro on"):
             subprocess.run(command.split(), stdout=subprocess.DEVNULL, check=True)
-        start_napi_thread(bridge_port, cpu)
+        start_napi_thread(host_interface, cpu)

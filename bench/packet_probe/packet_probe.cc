@@ -66,6 +66,7 @@ Header read_header(Bytes packet) {
   KEEL_ASSERT(packet.size() >= kHeaderBytes);
   Header header;
   std::memcpy(&header, packet.data(), sizeof header);
+  KEEL_ASSERT(header.is_last <= 1);
   return header;
 }
 
@@ -115,11 +116,13 @@ class Server final : private io::SocketObserver {
 void run_clients(Run& run, std::size_t port_count, std::size_t depth, unsigned seed) {
   struct Client final : io::SocketObserver {
     void on_readable() override {
-      for (const io::ReceivedPacket& packet : port->receive_packets())
-        *reply_count += read_header(packet.bytes).is_last;
+      for (const io::ReceivedPacket& packet : port->receive_packets()) {
+        if (packet.source == server) *reply_count += read_header(packet.bytes).is_last;
+      }
     }
 
     std::unique_ptr<io::PacketPort> port;
+    Endpoint server;
     std::uint64_t* reply_count = nullptr;
   };
   reactor::Reactor reactor;
@@ -128,6 +131,7 @@ void run_clients(Run& run, std::size_t port_count, std::size_t depth, unsigned s
   for (Client& client : clients) {
     client.port = reactor.open_packet_port(
         run.server.is_ipv4() ? kAnyIpv4Endpoint : kAnyIpv6Endpoint, io::Fragmentation::kForbidden);
+    client.server = run.server;
     client.reply_count = &reply_count;
     client.port->set_observer(client);
   }

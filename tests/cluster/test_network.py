@@ -45,10 +45,10 @@ def count_kernel_datagrams(cluster):
     return total
 
 
-def count_bridge_packets(cluster):
-    bridge = f"keel{cluster.get_cluster_id()[:7]}"
-    link, = json.loads(run_command("ip", "-json", "-stats", "link", "show", bridge).stdout)
-    return link["stats64"]["tx"]["packets"]
+def count_packets_to_shards(cluster):
+    links = [json.loads(run_command("ip", "-json", "-stats", "link", "show", name).stdout)[0]
+             for name in list_interfaces(cluster.get_cluster_id())]
+    return sum(link["stats64"]["tx"]["packets"] for link in links)
 
 
 def has_xdp_program(namespace):
@@ -93,9 +93,9 @@ def test_requests_bypass_the_kernel_only_with_xdp(start_cluster, tmp_path):
     cluster.run_keel("bench", scenario_path, "--directory", cluster.directory)
     # The CPU calibration and the shards' own clients use kernel sockets on any network.
     datagram_count = count_kernel_datagrams(cluster)
-    packet_count = count_bridge_packets(cluster)
+    packet_count = count_packets_to_shards(cluster)
     cluster.run_keel("bench", scenario_path, "--directory", cluster.directory)
-    assert count_bridge_packets(cluster) - packet_count > 800
+    assert count_packets_to_shards(cluster) - packet_count > 800
     xdp_datagram_count = count_kernel_datagrams(cluster) - datagram_count
 
     cluster.run_dev("down")

@@ -63,7 +63,7 @@ Layout::Layout(std::filesystem::path absolute_directory, Settings cluster_settin
     if (service.role != Role::kNode || !settings.has_virtual_network()) continue;
     for (; service.links.size() < service.ports.size(); ++shard_number) {
       service.links.push_back({fmt::format("keel-dev-{}-{}", settings.cluster_id, shard_number),
-                               fmt::format("{}-{}", get_bridge_name(), shard_number),
+                               fmt::format("keel{:.7}-{}", settings.cluster_id, shard_number),
                                format_address(2 + shard_number)});
     }
   }

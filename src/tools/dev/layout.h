@@ -21,7 +21,7 @@ enum class Role { kEtcd, kController, kNode, kAgent };
 // A shard's part of the virtual network.
 struct ShardLink {
   std::string namespace_name;
-  std::string bridge_port;  // The interface that is the peer of the shard's veth.
+  std::string host_interface;  // The peer of the shard's veth.
   std::string address;
 
   std::filesystem::path get_namespace_path() const { return "/run/netns/" + namespace_name; }
@@ -74,10 +74,9 @@ struct Layout {
   std::filesystem::path get_agent_socket() const { return get_socket_directory() / "agent.sock"; }
 
   // The virtual network's addresses are in 127.128.0.0/9, so they conflict with no real network,
-  // and a client that outlives the cluster sends nothing to one. The bridge has host_number 1.
+  // and a client that outlives the cluster sends nothing to one. The caller has host_number 1.
   std::string format_address(unsigned host_number) const;
   std::string get_subnet() const { return format_address(0) + "/22"; }
-  std::string get_bridge_name() const { return "keel" + settings.cluster_id.substr(0, 7); }
 
   std::filesystem::path directory;
   Settings settings;

@@ -40,69 +40,55 @@ void run_ip_commands(const Layout& layout, const std::string& commands) {
                           output));
 }
 
-// Linux drops packets with addresses in 127.0.0.0/8 on any other interface than lo.
-void allow_loopback_addresses(std::string_view interface_name) {
-  const std::string path = fmt::format("/proc/sys/net/ipv4/conf/{}/route_localnet", interface_name);
+void enable_option(std::string_view interface_name, std::string_view option) {
+  const std::string path = fmt::format("/proc/sys/net/ipv4/conf/{}/{}", interface_name, option);
   if (!(std::ofstream{path} << '1' << std::flush)) reactor::throw_system_error("write", path);
 }
 
-// The route is in the table `local`, where lo has all of 127.0.0.0/8.
-std::string format_setup_commands(const Layout& layout, std::string_view interface_name,
-                                  std::string_view address) {
-  return fmt::format(
-      "link set {0} addrgenmode none\n"
-      "address add {1}/32 dev {0}\n"
-      "link set {0} up\n"
-      "route replace {2} dev {0} src {1} table local\n",
-      interface_name, address, layout.get_subnet());
+// Linux drops addresses of 127.0.0.0/8 on other interfaces than lo unless route_localnet is set.
+// The route is in the table `local`, where lo has all of that range. Without ARP, frames go to the
+// interface's own MAC address, which both ends have.
+void start_interface(const Layout& layout, std::string_view interface_name,
+                     std::string_view address, std::string_view destination) {
+  enable_option(interface_name, "route_localnet");
+  run_ip_commands(layout,
+                  fmt::format("link set {0} address 02:00:00:00:00:01 arp off addrgenmode none\n"
+                              "address add {1}/32 dev {0}\n"
+                              "link set {0} up\n"
+                              "route replace {2} dev {0} src {1} table local\n",
+                              interface_name, address, destination));
 }
 
 std::string format_deletion_commands(const ShardLink& link) {
   std::string commands;
-  if (has_interface(link.bridge_port))
-    commands += fmt::format("link delete {}\n", link.bridge_port);
+  if (has_interface(link.host_interface))
+    commands += fmt::format("link delete {}\n", link.host_interface);
   if (fs::exists(link.get_namespace_path()))
     commands += fmt::format("netns delete {}\n", link.namespace_name);
   return commands;
 }
 
-unsigned get_mtu_bytes(const Settings& settings) {
-  return settings.mtu_bytes != 0 ? settings.mtu_bytes : kDefaultMtuBytes;
-}
-
-void create_bridge(const Layout& layout) {
-  const std::string name = layout.get_bridge_name();
-  // Without an address of its own, a bridge would change it whenever a port is added.
-  run_ip_commands(layout,
-                  fmt::format("link add {} address 02:00:00:00:00:01 mtu {} type bridge "
-                              "mcast_snooping 0\n{}",
-                              name, get_mtu_bytes(layout.settings),
-                              format_setup_commands(layout, name, layout.format_address(1))));
-  allow_loopback_addresses(name);
-}
-
 void create_link(const Layout& layout, const ShardLink& link) {
-  run_ip_commands(layout, fmt::format("{0}netns add {1}\n"
-                                      "link add {2} mtu {3} master {4} type veth peer name {5} "
-                                      "mtu {3} netns {1}\n"
-                                      "link set {2} addrgenmode none\n"
-                                      "link set {2} up\n",
-                                      format_deletion_commands(link), link.namespace_name,
-                                      link.bridge_port, get_mtu_bytes(layout.settings),
-                                      layout.get_bridge_name(), kShardInterfaceName));
+  const unsigned mtu_bytes =
+      layout.settings.mtu_bytes != 0 ? layout.settings.mtu_bytes : kDefaultMtuBytes;
+  run_ip_commands(
+      layout, fmt::format("{0}netns add {1}\n"
+                          "link add {2} mtu {3} type veth peer name {4} mtu {3} netns {1}\n",
+                          format_deletion_commands(link), link.namespace_name, link.host_interface,
+                          mtu_bytes, kShardInterfaceName));
   reactor::run_in_network_namespace(link.get_namespace_path(), [&] {
-    allow_loopback_addresses(kShardInterfaceName);
-    run_ip_commands(layout, "link set lo up\n" +
-                                format_setup_commands(layout, kShardInterfaceName, link.address));
+    run_ip_commands(layout, "link set lo up\n");
+    start_interface(layout, kShardInterfaceName, link.address, layout.get_subnet());
   });
+  enable_option(link.host_interface, "forwarding");  // For the traffic between shards.
+  start_interface(layout, link.host_interface, layout.format_address(1), link.address);
 }
 
 }  // namespace
 
 void create_virtual_network(const Layout& layout, const Service& node) {
   for (const ShardLink& link : node.links) {
-    if (!has_interface(layout.get_bridge_name())) create_bridge(layout);
-    if (!has_interface(link.bridge_port)) create_link(layout, link);
+    if (!has_interface(link.host_interface)) create_link(layout, link);
   }
 }
 
@@ -112,8 +98,6 @@ void delete_virtual_network(const Layout& layout) {
   for (const Service& service : layout.services) {
     for (const ShardLink& link : service.links) commands += format_deletion_commands(link);
   }
-  if (has_interface(layout.get_bridge_name()))
-    commands += fmt::format("link delete {}\n", layout.get_bridge_name());
   if (!commands.empty()) run_ip_commands(layout, commands);
 }
 
