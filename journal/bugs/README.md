@@ -174,7 +174,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A restore fenced a running host that was in standby](restore-fences-standby.md)
 - [A restore forgot that a takeover had given up a replica](restore-forgets-abandoned-replica.md)
 - [After the loss of etcd, nodes formatted missing stores](restore-formats-missing-store.md)
-- [A restore grants a pending increase](restore-grants-pending-increase.md)
+- [A restore granted a pending increase](restore-grants-pending-increase.md)
 - [A restore lost the drain of a store that was offline](restore-loses-drain-of-offline-store.md)
 - [A restore turned an interim reservation into an override](restore-makes-interim-reservation-permanent.md)
 - [A restore did not notice that its logs ended early](restore-misses-end-of-logs.md)

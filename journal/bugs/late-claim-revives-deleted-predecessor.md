@@ -11,15 +11,20 @@ predecessor as `restored-ID`, with a lease and an assignment. The current volume
 one transaction and finished in the next, 200 ms later in the simulator. A claim between the two looked like that of a new volume.
 The holder repeats its claim until the restore ends, so it can meet that window.
 
-**Fix.** The last deletions and the end of the restore are one transaction. A claim that commits before it writes the restore's record,
-so the step conflicts and is planned again.
+**A first fix** made the last deletions and the end of the restore one transaction. With 100 or more such records the deletions take
+several, and the window remained for all but the last.
 
-**Still open.** With 100 or more such records, the deletions take several transactions, and the window remains for all but the last of them.
-There is one record for each reader, and for each attached volume that the logs have and the backup lacks. Two complete fixes were considered
-and not tried. Refusing claims of unknown volumes during the verification would lose a new volume whose holder reports late. Deleting
-the records after the restore would let a backup contain them, and the next restore would have to tell them from its own.
+**Fix.** Once every volume is verified, one transaction sets `RestoreRecord::are_claims_closed`, and only then do the deletions start.
+From there on no claim adds a volume, just as after the restore. A claim that commits before it writes the restore's record, so the step
+conflicts, and the new volume is verified first.
 
-**Cost.** None. A restore needs one transaction less.
+| Rejected | Why |
+|---|---|
+| Refuse claims of unknown volumes during the whole verification | That can take minutes, and loses a new volume whose holder reports late |
+| Delete the records after the restore | A backup could contain them, and the repair planner would need a further state |
+| Delete the records of deleted volumes last | There can be more than 100 of those too, and the others fence former holders |
 
-**Tests.** `RestoreTest.ClaimDuringTheVerificationDoesNotRecoverADeletedPredecessor`, which fails without the fix, and the expected failure
-`RestoreTest.ClaimBetweenDeletionsOfLoggedVolumesDoesNotRecoverADeletedPredecessor`.
+**Cost.** Two more transactions in a restore, or one if it has no such records.
+
+**Tests.** `RestoreTest.ClaimDuringTheVerificationDoesNotRecoverADeletedPredecessor` and
+`ClaimBetweenDeletionsOfLoggedVolumesDoesNotRecoverADeletedPredecessor`.

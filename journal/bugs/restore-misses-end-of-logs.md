@@ -76,15 +76,43 @@ nodes, and an eighth with 400. Any change causes a few more heartbeats.
 
 **Tests.** `test_stored_effects.py` and `StoredEffectsTest`.
 
-## What remains, and why
+## The other changes, and those that no node stored
 
-- The other changes do not wait: drains, rates, assignments, attaches and detaches. Their loss costs no data, and gives
-  nobody access. The expected failure is `RestoreTest.LogThatLacksAChangeOfTheLastHeartbeatIntervalIsReported`.
-- A change that no node can store within 2 s is confirmed nevertheless, because a revocation must work without nodes. So
-  is a retry at a controller that has started after the commit.
-- Earlier releases logged requests, and no new code changes those files. A rollback's line lacks the members that it
-  chose, and a release's line has only a host's name, without the volumes and epochs that it ended.
+**Symptom.** Drains, rates, assignments, attaches and detaches waited for no node. Any change was confirmed after 2 s without nodes. A
+restore with older copies of the logs undid them unnoticed.
+
+**Cause.** The restore took the absence of evidence of a later change for proof that there was none. More waiting only narrows that.
+
+**Fix.** It now needs proof. A controller confirms a change only once its own effect log has it, so the originals of all controllers
+together have every confirmed change. The effect log lists the controllers. After a restore, each reads its own files and records where
+they end. `finish-restore` refuses, and names the controller, while one has not done so or knows of a later change. Its disk may be
+gone, and then nothing can know: the operator must accept that.
+
+| Option | Result |
+|---|---|
+| Let every change wait for two nodes, with a long poll that makes it fast | Adds a node's fsync and an etcd commit to each attach. Without two nodes it must either confirm anyway or fail, and a salvage or a revocation must work then |
+| End the log with a line when the controller stops | A killed controller writes none, and the line of an earlier stop looks the same in an old copy |
+| Log a line each second, and let nodes keep its revision | Narrows the window to a second, but does not close it. It costs an fsync a second on each controller |
+| Count a checkpoint as a change in the controller's own log | Any restart after the copy would be refused, although nothing had changed |
+| Delete the nodes' revision and the waits, as a source of truth that is now redundant | It is not. A control machine that starts from an image vouches for old logs, and so does one whose disk failed to write them |
+
+Logs of earlier releases have no revisions, so a controller reports the time of its last request, and the restore must have read a file that
+ends there. That also exposes a missing controller's log. Two requests cannot be replayed from such logs, and are now refused by name:
+
+- A release's line has only the host. The replay follows the attach lines, and reports each volume that the host had, unless a later
+  unassignment keeps the host out anyway.
+- A rollback's line lacks the members that it chose. `finish-restore` reports it if no node has those of a stripe.
+
+**Cost.** No request waits longer. During a restore, each controller reads its logs once: from its start to the end of `finish-restore` took
+1.7 s with a short effect log, and 4.5 s with one of 100 MiB. After the loss of a control machine's disk, `finish-restore` always needs
+`--allow-incomplete-logs`, even if nothing has changed since the copy.
+
+**What remains.** Old logs in a controller's own directory, together with a change that no node has stored, are indistinguishable from a
+cluster that never made it. And if the backup and the logs of an earlier release do not list the controllers, one that never starts is
+not missed.
 
 **Tests.** `test_logs_that_end_before_a_change_are_refused_after_all_nodes_have_restarted`,
 `RestoreTest.LogThatEndsBeforeAChangeThatANodeKnowsIsReported`, `NodeKeepsTheLastEffectRevisionOfItsOwnCluster` and
-`AuditReplayTest.OnlyAChangeRaisesTheConfirmedRevision`.
+`AuditReplayTest.OnlyAChangeRaisesTheConfirmedRevision` cover the nodes' revision. `test_restore_log_end.py`,
+`RestoreTest.LogThatLacksAChangeOfTheLastHeartbeatIntervalIsReported`, `RequestLogsOfUnlisted*`, `RollbackFromARequestLog*` and
+`AuditReplayTest.ReleaseRequest*` cover this section.

@@ -32,13 +32,28 @@ first `reconciled_revision` also has a list that names it.
 A refusal writes nothing, so a node whose own file is out of date is accepted once a neighbor has reported. A removed
 node's list now includes its own stores, which would otherwise have counted as foreign.
 
-**Cost.** A true store that all three lists lack, or whose lists were signed with a lost `cluster.secret`, needs the
-deletion of its node's list. The refusal says so.
-
-**What remains.** A node without a list has run only an earlier release, or has restarted without a `state_directory`.
-A store has no identifier of its cluster, so there a foreign one equals one that is newer than the backup. The expected
-failure is `RestoreTest.StoreOfAnotherClusterIsRefusedOnANodeWithoutRecordedGenerations`.
-
 **Tests.** `RestoreTest.StoreOfAnotherClusterIsRefusedDuringTheRestore`,
 `StoreThatOnlyRecordedGenerationsNameIsAcceptedDuringTheRestore`, `RemovedNodeKeepsItsOwnGenerations` and
 `test_disk_of_another_cluster_is_refused`.
+
+## On a node without a list
+
+A node that had run only an earlier release, or had restarted without a `state_directory`, could still bring any disk. Deleting the list
+was also the operator's way to force a disk in, which switched the check off for all disks of that node.
+
+**Fix.** The exception is gone: a used store that nothing names is refused on every node. Two changes keep true stores from being refused.
+The effect log already had every store's identifier once a minute, but the replay dropped those that the backup lacked. It now keeps them in
+`RestoreRecord::added_store_ids`, and a new store is logged at once. And `keel controller restore --accept-store` adds to that list.
+
+| Rejected | Why |
+|---|---|
+| The cluster's identifier in the store | No store of an earlier release has it, and those are the case in question |
+| Accept a store whose inventory has a member of a known volume | It needs a state between refused and accepted, and still refuses a disk with only new volumes |
+| An API call that accepts a store during the restore | A further route and record field, to save one repetition of the restore in a rare case |
+
+**Cost.** One line of the effect log for each new store. A disk that is newer than the backup needs `--accept-store` if no log and no list
+survives. The simulator's nodes keep no lists: without the option, 2 of 300 seeds never finished a restore without logs, so its
+administrator now passes it there. With logs, no seed of 3,000 needs it.
+
+**Tests.** `RestoreTest.StoreOfAnotherClusterIsRefusedOnANodeWithoutRecordedGenerations`,
+`StoreThatOnlyTheEffectLogNamesIsAcceptedDuringAndAfterTheRestore` and `test_new_store_is_accepted_without_any_kept_generations`.

@@ -54,7 +54,8 @@ def test_image_of_a_whole_node_is_refused(start_cluster, tmp_path, restarts_all_
     operator.disks["data"].verify_volume()
 
 
-def test_disk_of_another_cluster_is_refused(start_cluster, tmp_path):
+@pytest.mark.parametrize("keeps_generations", [True, False], ids=["with_file", "without_file"])
+def test_disk_of_another_cluster_is_refused(start_cluster, tmp_path, keeps_generations):
     other_cluster = start_cluster(tmp_path / "other", nodes=3)
     # A store belongs to a cluster once a member list is durable, which later writes ensure.
     other_operator = Operator(other_cluster, tmp_path / "other-backup")
@@ -70,6 +71,8 @@ def test_disk_of_another_cluster_is_refused(start_cluster, tmp_path):
 
     operator.lose_database()
     cluster.run_dev("kill", "node-0")
+    if not keeps_generations:
+        (cluster.directory / "node-0/node-node-0.generations").unlink()
     store_path = cluster.get_store_path("node-0")
     original_path = store_path.rename(store_path.with_suffix(".original"))
     store_path.symlink_to(other_cluster.get_store_path("node-0"))
@@ -85,4 +88,47 @@ def test_disk_of_another_cluster_is_refused(start_cluster, tmp_path):
     operator.wait_for_restore_status(unreported_node_count=0, claimed_volume_count=1)
     status = cluster.query_json("cluster", "finish-restore")
     assert status["restore"]["orphan_member_count"] == 0
+    operator.disks["data"].verify_volume()
+
+
+@pytest.mark.parametrize("has_logs", [True, False], ids=["logs", "accept_store"])
+def test_new_store_is_accepted_without_any_kept_generations(start_cluster, tmp_path, has_logs):
+    cluster = start_cluster(nodes=3)
+    operator = Operator(cluster, tmp_path / "backup")
+    operator.create_disk("data")
+    cluster.detach_and_wait_until_clean("data")
+    operator.run_controller("backup")
+
+    def get_store_ids():
+        return {store["heartbeat"]["store_id"]
+                for store in cluster.query_json("node", "show", "node-0")["stores"]}
+    previous_ids = get_store_ids()
+    cluster.wipe_node("node-0")
+    store_id, = wait_until(lambda: get_store_ids() - previous_ids, "the node has a new store")
+    cluster.wait_until_healthy()
+    operator.disks["data"].connect(cluster.attach_volume("data"))
+    operator.disks["data"].fill_volume()  # It makes the new store's member list durable.
+    cluster.detach_and_wait_until_clean("data")
+
+    operator.lose_database()
+    for name in "node-0", "node-1", "node-2":
+        cluster.run_dev("kill", name)
+        (cluster.directory / name / f"node-{name}.generations").unlink(missing_ok=True)
+        cluster.run_dev("start", name)
+    if has_logs:
+        operator.run_restore()
+    else:
+        operator.run_controller("restore", "--audit-log", "/dev/null")
+        cluster.run_dev("start", "controller-0")
+        wait_until(
+            lambda: f"--accept-store {store_id}" in (cluster.directory / "node-0/log").read_text(),
+            "the node is refused")
+        cluster.run_dev("kill", "controller-0")
+        flags = ["restore", "--audit-log", "/dev/null", "--force", "--accept-store"]
+        assert "hexadecimal" in operator.run_controller(*flags, "disk", expected_exit_code=2).stderr
+        operator.run_controller(*flags, store_id)
+    cluster.run_dev("start", "controller-0")
+    operator.wait_for_restore_status(unreported_node_count=0)
+    cluster.run_keel("cluster", "finish-restore")
+    operator.disks["data"].connect(cluster.attach_volume("data", "--force"))
     operator.disks["data"].verify_volume()

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include "common/logging/log.h"
+#include "control_plane/controller/backup/audit_replay.h"
 #include "control_plane/controller/logic/access/volume_keys.h"
+#include "control_plane/controller/logic/restore/log_end.h"
 
 namespace keel::controller {
 namespace {
@@ -30,13 +32,35 @@ ControllerHeartbeat build_heartbeat(Database& database, AuditLog& audit_log) {
   return heartbeat;
 }
 
+// Throws Error if etcd is unavailable. Returns whether a restore needs logs that this controller
+// does not have.
+bool report_log_end(Database& database, const std::string& name) {
+  bool is_needed = false;
+  database.read_recent_state(
+      [&](const Context& context) { is_needed = needs_log_end(context.state, name); });
+  if (!is_needed) return false;
+  const EffectLog& effect_log = database.get_effect_log();
+  std::optional<LogEnd> log_end;
+  try {
+    log_end = read_log_end(effect_log.get_audit_log_path(), effect_log.get_database_id());
+  } catch (const Error& error) {
+    logging::log_error("cannot read the controller's own logs", {{"error", error.what()}});
+  }
+  if (!log_end) return true;
+  database.execute_request(
+      [&](const Context& context) { return plan_log_end(context.state, name, *log_end); }, {});
+  return false;
+}
+
 void send_heartbeats(const std::stop_token& stop, Database& database, AuditLog& audit_log,
                      const std::string& name) {
   ControllerHeartbeat previous;
+  bool lacks_own_logs = false;
   while (!stop.stop_requested()) {
     // This order makes a recent heartbeat prove a recent probe.
     database.get_etcd_monitor().probe_members();
     try {
+      if (!lacks_own_logs) lacks_own_logs = report_log_end(database, name);
       const ControllerHeartbeat heartbeat = build_heartbeat(database, audit_log);
       if (std::exchange(previous, heartbeat) != heartbeat) {
         for (const std::string& problem : heartbeat.problems)

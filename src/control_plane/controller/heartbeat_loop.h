@@ -7,7 +7,8 @@
 
 namespace keel::controller {
 
-// The thread that probes etcd's members, and writes this controller's ControllerHeartbeat.
+// The thread that probes etcd's members, and writes this controller's ControllerHeartbeat. During a
+// restore, it also reports where the controller's own logs end.
 class HeartbeatLoop {
  public:
   // `database` must outlive this object.

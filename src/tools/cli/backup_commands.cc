@@ -1,3 +1,4 @@
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
@@ -45,6 +46,14 @@ CLI::App& add_file_command(
   return command;
 }
 
+StoreId parse_store_id(const std::string& text) {
+  if (std::uint64_t value = 0; absl::SimpleHexAtoi(text, &value) && value != 0)
+    return StoreId{value};
+  throw CLI::ValidationError(
+      "--accept-store",
+      fmt::format("\"{}\" is not a store's identifier of 16 hexadecimal digits", text));
+}
+
 void finish_restore(Duration timeout, bool omits_offline_shards, bool allows_incomplete_logs,
                     Format format) {
   connect_to_controllers().finish_restore(omits_offline_shards, allows_incomplete_logs);
@@ -85,6 +94,15 @@ void add_backup_commands(CLI::App& controller) {
       ->required();
   restore.add_flag("--allow-incomplete-logs", options->allows_incomplete_logs,
                    "Continue although the audit logs may lack confirmed changes");
+  restore
+      .add_option_function<std::vector<std::string>>(
+          "--accept-store",
+          [options](const std::vector<std::string>& texts) {
+            std::ranges::transform(texts, std::back_inserter(options->accepted_store_ids),
+                                   parse_store_id);
+          },
+          "Stores of this cluster that neither the backup, the logs nor a node names")
+      ->type_name("ID");
   restore.add_flag("--force", options->is_forced, "Replace a database that has volumes");
 }
 
@@ -102,7 +120,7 @@ void add_restore_commands(CLI::App& cluster) {
   finish.add_flag("--without-offline-shards", *omits_offline_shards,
                   "Give up the stores of the shards that are offline");
   finish.add_flag("--allow-incomplete-logs", *allows_incomplete_logs,
-                  "Continue although a node knows of a change that the audit logs lack");
+                  "Continue although the audit logs may lack confirmed changes");
 
   add_command(cluster, "discard-orphans", "Delete the data for which a restore found no volume",
               [](Format format) {

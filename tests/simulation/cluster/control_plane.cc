@@ -137,6 +137,12 @@ void ControlPlane::restore_backup(const Backup& backup, bool replays_effects) {
   controller::RestoreRecord restore = restored.make_restore_record();
   restore.base_revision = base_revision;
   if (replays_effects) restore.complete_revision = state_.get_revision();
+  // Simulated nodes keep no generations, so without logs the administrator names the stores.
+  if (!replays_effects) {
+    for (const controller::Effects& effects : effect_log_)
+      for (const auto& [store_id, generation] : effects.generations)
+        restore.added_store_ids.push_back(store_id);
+  }
   has_restored_without_logs_ |= !replays_effects;
   records_ = std::move(restored).finish_records(*cluster_keys_);
   std::erase_if(records_, [](const auto& entry) {

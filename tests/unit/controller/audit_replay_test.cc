@@ -298,6 +298,59 @@ TEST_F(AuditReplayTest, RequestThatCancelledAnIncreaseCounts) {
   EXPECT_THAT(problems, IsEmpty());
 }
 
+TEST_F(AuditReplayTest, ReleaseRequestIsReportedUnlessTheHostIsThenUnassigned) {
+  add_request(1, api::kHostReleasePath, {{"name", "host"}}, 200, 0);
+  add_request(2, api::kAttachPath, {{"volume_name", "a"}, {"holder", "agent@host/1"}}, 200, 0);
+  add_request(3, api::kHostReleasePath, {{"name", "other"}}, 200, 0);
+  restore_volume();
+  EXPECT_THAT(problems, IsEmpty());
+  add_request(4, api::kHostReleasePath, {{"name", "host"}}, 200, 0);
+  restore_volume();
+  EXPECT_THAT(problems, ElementsAre(HasSubstr("release of host \"host\"")));
+  add_request(5, api::kUnassignPath,
+              {{"volume_id", api::format_volume_id(VolumeId{1})}, {"host_name", "host"}}, 200, 1);
+  restore_volume();
+  EXPECT_THAT(problems, IsEmpty());
+}
+
+TEST_F(AuditReplayTest, OwnLogEndsWithItsLastChangeOrElseWithItsLastRequest) {
+  EXPECT_FALSE(read_log_end(path, ""));
+  add_resize("1", 2 * kMiB);
+  EXPECT_EQ(read_log_end(path, "").value().request_time_us, (kBackupSeconds + 1) * 1'000'000);
+  {
+    EffectLog log{path};
+    start_log(log, 100);
+    volume.size_bytes = 3 * kMiB;
+    commit_volume(log, 101);
+    start_log(log, 200);
+  }
+  const LogEnd end = read_log_end(path, "").value();
+  EXPECT_EQ(end.revision, Revision{101});
+  EXPECT_FALSE(end.request_time_us);
+  EXPECT_FALSE(read_log_end(path, "other"));
+}
+
+TEST_F(AuditReplayTest, AddedControllersAndStoresAreLoggedAtOnce) {
+  {
+    EffectLog log{path};
+    start_log(log, 100);
+    log.set_controller("first", /*exists=*/true);
+    log.set_controller("second", /*exists=*/true);
+    log.record_writes(Revision{101}, {});
+    log.set_controller("first", /*exists=*/false);
+    log.record_writes(Revision{102}, {});
+    const NodeRecord node{.name = "node", .stores = {{.heartbeat = {.store_id = StoreId{9}}}}};
+    log.record_writes(Revision{103}, {{.key = "nodes/node", .record = node}});
+  }
+  RestoredRecords records{backup, kBackupRevision};
+  records.set_controllers({"first"}, kBackupRevision);
+  replay_audit_logs({&path, 1}, absl::FromUnixSeconds(kBackupSeconds), keys, records);
+  const RestoreRecord restore = records.make_restore_record();
+  EXPECT_THAT(restore.controller_logs,
+              ElementsAre(testing::Field(&ControllerLog::controller_name, "second")));
+  EXPECT_THAT(restore.added_store_ids, ElementsAre(StoreId{9}));
+}
+
 TEST_F(AuditReplayTest, RequestsThatTimedOutAreReportedAndNotApplied) {
   add_resize("1", 9 * kMiB, 503);
   add_rollback(2, 1, 0);

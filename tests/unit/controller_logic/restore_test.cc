@@ -3,9 +3,10 @@
 #include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/repair/salvage.h"
 #include "control_plane/controller/logic/restore/effect_replay.h"
+#include "control_plane/controller/logic/restore/log_end.h"
 #include "control_plane/controller/logic/restore/volume_verification.h"
 #include "control_plane/controller/logic/volumes/rollback.h"
-#include "support/known_issue.h"
+#include "control_plane/controller/logic/volumes/volume_update.h"
 #include "support/witness_slot.h"
 #include "unit/controller_logic/planner_fixture.h"
 
@@ -43,6 +44,7 @@ class RestoreTest : public PlannerTest {
     EffectTracker tracker;
     for (const auto& [key, record] : list_records(state))
       tracker.load_record(key, state.get_key_revision(key), record);
+    tracker.set_controller("controller-0", /*exists=*/true);
     tracker.finish_snapshot(state.get_revision());
     effect_log_ = {tracker.make_checkpoint().value()};
   }
@@ -82,12 +84,13 @@ class RestoreTest : public PlannerTest {
 
   void remove_effect_log() { effect_log_.clear(); }
 
-  void restore_backup() {
+  void restore_backup(const std::function<void(RestoreRecord&)>& edit_restore = {}) {
     RestoredRecords records{list_records(backup_), backup_.get_revision()};
     const Revision complete_revision = replay_effects(effect_log_, records).complete_revision;
     RestoreRecord restore = records.make_restore_record();
     restore.base_revision = kBaseRevision;
     restore.complete_revision = complete_revision;
+    if (edit_restore) edit_restore(restore);
     state = {};
     for (const auto& [key, record] : std::move(records).finish_records(*get_context().cluster_keys))
       state.load_record(key, get_successor(kBaseRevision), record);
@@ -147,14 +150,19 @@ class RestoreTest : public PlannerTest {
 
   void lose_store_after_inventory(std::size_t node_index) {
     advance_time(1s);
-    wipe_node(node_index);
     nodes[node_index].stores[0].reconciled_revision = {};
+    wipe_node(node_index);
     nodes[node_index].inventories = {
         {.store_id = nodes[node_index].stores[0].store_id, .cursor = kFirstPage}};
   }
 
+  void report_log_end(const std::string& controller_name, const LogEnd& log_end) {
+    execute_plan([&](const Context&) { return plan_log_end(state, controller_name, log_end); });
+  }
+
   void finish_restore() {
     advance_time(1s);
+    report_log_end("controller-0", {});
     execute_plan(plan_restore_confirmation);
     execute_plan(plan_restore_step);
   }
@@ -260,7 +268,8 @@ TEST_F(RestoreTest, CurrentReplicaOnALostStoreDoesNotDisplaceAStaleWitness) {
 // Node 4 has the candidate of an unfinished move, so no third member can be chosen.
 TEST_F(RestoreTest, NewestMemberOnALostStoreDoesNotTakeOneOfOnlyTwoSlots) {
   for (const std::uint64_t lost_view_number : {2, 3}) {
-    restore_backup();
+    restore_backup(
+        [&](RestoreRecord& restore) { restore.added_store_ids = {nodes[2].stores[0].store_id}; });
     add_member(0, kReplica, 1, 10);
     add_member(1, kWitness, 2, 20);
     add_member(2, kReplica, lost_view_number, 20);
@@ -479,7 +488,7 @@ TEST_F(RestoreTest, ClaimBetweenDeletionsOfLoggedVolumesDoesNotRecoverADeletedPr
                                                      LoggedVolumeRecord{.volume_id = volume_id})}));
   }
   finish_restore_with_claims(former_lease);
-  test::expect_known_issue([&] { EXPECT_EQ(state.find_volume(former_lease.volume_id), nullptr); });
+  EXPECT_EQ(state.find_volume(former_lease.volume_id), nullptr);
 }
 
 TEST_F(RestoreTest, StoreGetsNoListBeforeItsInventoryAndKeepsItsOrphans) {
@@ -586,13 +595,28 @@ TEST_F(RestoreTest, RemovedNodeKeepsItsOwnGenerations) {
             store_id);
 }
 
-// It equals a store that is newer than the backup, in a cluster of an earlier release.
 TEST_F(RestoreTest, StoreOfAnotherClusterIsRefusedOnANodeWithoutRecordedGenerations) {
   restore_backup();
   advance_time(1s);
   nodes[4].stores.push_back(test::make_heartbeat(5).stores[0]);
   nodes[4].stores[1].reconciled_revision = Revision{500};
-  test::expect_known_issue([&] { EXPECT_THROW(send_heartbeat(4), Error); });
+  EXPECT_ERROR(send_heartbeat(4), kConflict, "--accept-store");
+}
+
+TEST_F(RestoreTest, StoreThatOnlyTheEffectLogNamesIsAcceptedDuringAndAfterTheRestore) {
+  nodes[4].stores.push_back(test::make_heartbeat(5).stores[0]);
+  send_heartbeat(4);
+  copy_effect_log();
+  nodes[4].stores[1].reconciled_revision = Revision{500};
+  restore_backup();
+  EXPECT_TRUE(send_heartbeat(4).stores.at(1).needs_inventory);
+
+  const api::StoreHeartbeat store = nodes[4].stores[1];
+  nodes[4].stores.pop_back();
+  restore_backup();
+  finish_restore();
+  nodes[4].stores.push_back(store);
+  EXPECT_TRUE(send_heartbeat(4).stores.at(1).needs_inventory);
 }
 
 TEST_F(RestoreTest, QuarantinedStoreWithOrphansIsNotFormatted) {
@@ -703,6 +727,7 @@ TEST_F(RestoreTest, ClaimTurnsNoPendingChangeOfTierIntoAnOverride) {
   add_members_of(lease);
   send_claim(lease);
   finish_restore();
+  run_planner();
   EXPECT_EQ(state.get_volume("a").get_granted_qos(), pending.tier.qos);
   EXPECT_FALSE(state.get_volume("a").overrides.reservation_iops);
 }
@@ -881,6 +906,7 @@ TEST_F(RestoreTest, DrainOfAStoreThatIsOfflineThroughTwoRestoresContinues) {
 TEST_F(RestoreTest, NodeThatTheBackupLacksIsActiveWithoutLogsAndCanBeDrainedAgain) {
   add_nodes(1);
   set_node_state(5, api::NodeState::kDraining);
+  keep_recorded_generations();
   restore_backup();
   send_heartbeat(5);
   finish_restore();
@@ -933,7 +959,8 @@ TEST_F(RestoreTest, InterimReservationOfAVolumeThatTheBackupLacksIsNoOverride) {
   send_claim(lease);
   finish_restore();
   EXPECT_FALSE(state.get_volume("b").overrides.reservation_iops);
-  EXPECT_EQ(state.get_volume("b").get_granted_qos(), pending.qos);
+  EXPECT_EQ(state.get_volume("b").qos, pending.qos);
+  EXPECT_EQ(state.get_volume("b").interim_allocation, pending.interim_allocation);
 }
 
 TEST_F(RestoreTest, VolumeThatTheBackupLacksKeepsChangesThatItsHolderHasMissed) {
@@ -992,6 +1019,7 @@ TEST_F(RestoreTest, LogThatEndsBeforeAChangeThatANodeKnowsIsReported) {
   copy_effect_log();
   const Revision end_revision = state.get_revision();
   restore_backup();
+  report_log_end("controller-0", {end_revision});
   nodes[3].effect_revision = end_revision;
   send_heartbeat(3);
   check_log_end(state);
@@ -1041,7 +1069,8 @@ TEST_F(RestoreTest, DiskImageThatReportsBeforeTheOtherNodesIsRefusedBeforeItServ
     nodes[node_index] = images[node_index];
     ++nodes[node_index].instance_id;
   }
-  restore_backup();
+  restore_backup(
+      [&](RestoreRecord& restore) { restore.added_store_ids = {nodes[5].stores[0].store_id}; });
   for (int round = 0; round < 10; ++round) {
     for (const std::size_t node_index : {0, 5}) {
       const api::StoreDirective directive = send_heartbeat(node_index).stores.at(0);
@@ -1098,15 +1127,62 @@ TEST_F(RestoreTest, ReportWithoutStripesDoesNotReplaceTheOneThatTheRestoreSkippe
   EXPECT_TRUE(get_stripe().is_clean);
 }
 
-// A drain waits for no node, so all that survives equals a cluster that never made it.
+// A drain waits for no node, so only the controller's own log has it.
 TEST_F(RestoreTest, LogThatLacksAChangeOfTheLastHeartbeatIntervalIsReported) {
   copy_effect_log();
   for (api::Heartbeat& node : nodes) node.effect_revision = state.get_revision();
   set_node_state(0, api::NodeState::kDraining);
+  const Revision drain_revision = state.get_revision();
   restore_backup();
   advance_time(1s);
   ASSERT_EQ(state.get_node("node-0").record.state, api::NodeState::kActive);
-  test::expect_known_issue([&] { EXPECT_THROW(check_log_end(state), Error); });
+  EXPECT_ERROR(check_log_end(state), kConflict, "controller \"controller-0\" has not started");
+  report_log_end("controller-0", {drain_revision});
+  EXPECT_ERROR(check_log_end(state), kConflict, "controller \"controller-0\" knows of a change");
+  execute_plan(plan_restore_confirmation);
+  EXPECT_FALSE(state.get_restore().complete_revision);
+}
+
+TEST_F(RestoreTest, OtherControllerDoesNotReplaceAListedOneButCanExposeItsLogs) {
+  copy_effect_log();
+  const Revision end_revision = state.get_revision();
+  restore_backup();
+  report_log_end("controller-1", {end_revision});
+  EXPECT_FALSE(has_all_log_ends(state));
+  report_log_end("controller-0", {end_revision});
+  check_log_end(state);
+  report_log_end("controller-2", {get_successor(end_revision)});
+  EXPECT_ERROR(check_log_end(state), kConflict, "controller \"controller-2\" knows of a change");
+}
+
+TEST_F(RestoreTest, RequestLogsOfUnlistedControllersMustAllHaveBeenRead) {
+  restore_backup([](RestoreRecord& restore) {
+    restore.controller_logs.emplace_back();
+    restore.request_log_end_times_us = {100};
+  });
+  EXPECT_ERROR(check_log_end(state), kConflict, "no controller has its own logs");
+  report_log_end("controller-0", {.request_time_us = 100});
+  check_log_end(state);
+  report_log_end("controller-1", {.request_time_us = 90});
+  EXPECT_ERROR(check_log_end(state), kConflict, "controller \"controller-1\" has an audit log");
+}
+
+TEST_F(RestoreTest, RollbackFromARequestLogIsReportedIfNoNodeHasItsMembers) {
+  VolumeRecord volume = state.get_volume("a");
+  volume.lineage = LineageRecord{.lineage_id = VolumeId{1}};
+  for (Member& member : volume.stripes[0].members) member = make_missing_member(member.member_id);
+  commit_transaction({state.make_write(volume)});
+  take_backup();
+  const auto use_request_logs = [](RestoreRecord& restore) {
+    restore.request_log_end_times_us = {100};
+  };
+  restore_backup(use_request_logs);
+  advance_time(1s);
+  EXPECT_ERROR(check_replayed_rollbacks(state), kConflict, "repeat that rollback");
+  restore_backup(use_request_logs);
+  add_member(0, kReplica, 1, 10);
+  advance_time(1s);
+  check_replayed_rollbacks(state);
 }
 
 TEST_F(RestoreTest, PendingResizeIsNotGranted) {
@@ -1122,8 +1198,217 @@ TEST_F(RestoreTest, PendingResizeIsNotGranted) {
   add_members_of(lease);
   finish_restore();
   ASSERT_EQ(state.get_volume("a").provenance, Provenance::kVerified);
-  test::expect_known_issue(
-      [&] { EXPECT_EQ(state.get_volume("a").get_granted_allocation().size_bytes, granted_bytes); });
+  EXPECT_EQ(state.get_volume("a").get_granted_allocation().size_bytes, granted_bytes);
+  run_planner();  // The volume's stores have the space.
+  EXPECT_EQ(state.get_volume("a").get_granted_allocation().size_bytes, 2 * granted_bytes);
+}
+
+// The volume is attached, and the store of its first replica cannot hold kPendingBytes.
+class PendingResizeRestoreTest : public RestoreTest {
+ protected:
+  static constexpr std::uint64_t kPendingBytes = 600 * kGiB;
+
+  PendingResizeRestoreTest() {
+    set_capacity(get_stripe().members[0].store_id, 100 * kGiB);
+    take_backup();
+    update_volume({.name = "a", .size_bytes = kPendingBytes});
+  }
+
+  void set_capacity(StoreId store_id, std::uint64_t capacity_bytes) {
+    nodes[get_node_index(store_id)].stores[0].capacity_bytes = capacity_bytes;
+    advance_time(1s);
+  }
+
+  void update_volume(api::UpdateVolumeRequest request) {
+    request.request_id = std::to_string(++request_count_);
+    execute_plan([&](const Context& context) { return plan_update(context, request); });
+  }
+
+  // The stores report the members that the lost database had.
+  void restore_members(const std::function<void(RestoreRecord&)>& edit_restore = {}) {
+    const ClusterState lost = state;
+    restore_backup(edit_restore);
+    const ViewId view_id = get_first_of_epoch<ViewId>(kEpoch);
+    for (api::Heartbeat& node : nodes) {
+      for (auto [member_id, record] : lost.get_store(node.stores[0].store_id).members) {
+        record.known_revision = {};
+        node.inventories[0].entries.push_back(
+            {record, {view_id, view_id, Sequence{1}}, Sequence{1}});
+      }
+    }
+  }
+
+  void restore_detached_volume() {
+    detach_volume(make_clean_report(lease, 1));
+    copy_effect_log();
+    restore_members();
+    finish_restore();
+  }
+
+  std::uint64_t get_granted_bytes(const std::string& name = "a") const {
+    return state.get_volume(name).get_granted_allocation().size_bytes;
+  }
+
+  void expect_pending_resize() {
+    EXPECT_EQ(get_granted_bytes(), original_bytes);
+    EXPECT_EQ(state.get_volume("a").size_bytes, kPendingBytes);
+  }
+
+  static void accept_incomplete_logs(RestoreRecord& restore) { restore.complete_revision.reset(); }
+
+  const std::uint64_t original_bytes = get_granted_bytes();
+  wire::Lease lease = reach_epoch();
+
+ private:
+  int request_count_ = 0;
+};
+
+TEST_F(PendingResizeRestoreTest, DetachedVolumeGrowsAfterItsMoves) {
+  restore_detached_volume();
+  run_planner();
+  expect_pending_resize();
+  EXPECT_TRUE(state.get_volume("a").has_destination());
+  repair_until([&] { return get_granted_bytes() == kPendingBytes; });
+  expect_bookings_within_capacity();
+}
+
+TEST_F(PendingResizeRestoreTest, ResizeWithoutADestinationWaitsForCapacity) {
+  restore_detached_volume();
+  for (api::Heartbeat& node : nodes) set_capacity(node.stores[0].store_id, 100 * kGiB);
+  repair_until([&] { return get_stripe().is_clean; });
+  update_volume({.name = "a", .weight = 7});
+  run_planner(5s);
+  expect_pending_resize();
+  for (api::Heartbeat& node : nodes) set_capacity(node.stores[0].store_id, 1000 * kGiB);
+  run_planner();
+  EXPECT_EQ(get_granted_bytes(), kPendingBytes);
+}
+
+TEST_F(PendingResizeRestoreTest, RestoredResizeCanBeCancelled) {
+  restore_detached_volume();
+  update_volume({.name = "a", .size_bytes = original_bytes});
+  EXPECT_FALSE(state.get_volume("a").interim_allocation);
+  EXPECT_EQ(get_granted_bytes(), original_bytes);
+}
+
+TEST_F(PendingResizeRestoreTest, ClaimWithThePreviousSizeKeepsItPendingWithoutLogs) {
+  take_backup();
+  restore_members(accept_incomplete_logs);
+  send_claim(lease);
+  finish_restore();
+  send_report(make_clean_report(lease, 2), state.get_revision());
+  ASSERT_TRUE(get_stripe().is_clean);
+  expect_pending_resize();
+}
+
+TEST_F(PendingResizeRestoreTest, ClaimWithTheNewSizeKeepsThatSize) {
+  copy_effect_log();
+  VolumeRecord granted = state.get_volume("a");
+  granted.interim_allocation.reset();
+  lease.stripes = build_lease(get_context(), granted).stripes;
+  restore_members();
+  send_claim(lease);
+  finish_restore();
+  EXPECT_FALSE(state.get_volume("a").interim_allocation);
+  EXPECT_EQ(get_granted_bytes(), kPendingBytes);
+}
+
+TEST_F(PendingResizeRestoreTest, HolderWithoutAClaimOrAnEffectLogMayHaveUsedTheNewSize) {
+  take_backup();
+  restore_members(accept_incomplete_logs);
+  finish_restore();
+  EXPECT_EQ(get_granted_bytes(), kPendingBytes);
+  restore_members([](RestoreRecord& restore) { restore.request_log_end_times_us = {100}; });
+  finish_restore();
+  EXPECT_EQ(get_granted_bytes(), kPendingBytes);
+}
+
+TEST_F(PendingResizeRestoreTest, RecoveredSnapshotHasTheGrantedSize) {
+  copy_effect_log();
+  restore_members();
+  for (api::Heartbeat& node : nodes)
+    for (InventoryEntry& entry : node.inventories[0].entries)
+      entry.snapshots.push_back({.snapshot_id = SnapshotId{1}, .sequence = Sequence{1}});
+  finish_restore();
+  EXPECT_EQ(state.get_snapshots(lease.volume_id).at(SnapshotId{1}).size_bytes, original_bytes);
+  expect_pending_resize();
+}
+
+// Several volumes get copies of the first one's members, and the small store, so all must move.
+class SharedStoreResizeRestoreTest : public PendingResizeRestoreTest {
+ protected:
+  VolumeRecord copy_volume(const std::string& name, std::uint64_t offset) const {
+    VolumeRecord volume = state.get_volume("a");
+    volume.name = name;
+    volume.volume_id = VolumeId{to_integer(volume.volume_id) + offset};
+    for (Member& member : volume.stripes[0].members)
+      member = {MemberId{to_integer(member.member_id) + offset}, member.store_id};
+    return volume;
+  }
+
+  // Returns the two stores without a member of "a". Each has room for one replica of kPendingBytes.
+  std::vector<StoreId> prepare_spare_stores() {
+    for (const std::uint32_t slot : {1, 2})
+      set_capacity(get_stripe().members[slot].store_id, 5000 * kGiB);
+    std::vector<StoreId> store_ids;
+    for (const api::Heartbeat& node : nodes) {
+      const StoreId store_id = node.stores[0].store_id;
+      if (std::ranges::count(get_stripe().members, store_id, &Member::store_id) == 0)
+        store_ids.push_back(store_id);
+    }
+    // The larger store is the best choice for any volume that sees no other's booking.
+    set_capacity(store_ids.at(0), 1100 * kGiB);
+    set_capacity(store_ids.at(1), 700 * kGiB);
+    detach_volume(make_clean_report(lease, 1));
+    return store_ids;
+  }
+};
+
+TEST_F(SharedStoreResizeRestoreTest, TwoResizesDoNotOverfillOneDestination) {
+  prepare_spare_stores();
+  commit_transaction({state.make_write(copy_volume("b", 1))});
+  take_backup();
+  restore_members();
+  finish_restore();
+  repair_until(
+      [&] { return get_granted_bytes("a") + get_granted_bytes("b") == 2 * kPendingBytes; });
+  expect_bookings_within_capacity();
+}
+
+TEST_F(SharedStoreResizeRestoreTest, ResizeAvoidsAStoreThatAMoveSinceTheBackupHasFilled) {
+  const std::vector<StoreId> spare_ids = prepare_spare_stores();
+  VolumeRecord other = copy_volume("b", 1);
+  other.interim_allocation.reset();
+  other.stripes[0].members[0].store_id = spare_ids[1];
+  commit_transaction({state.make_write(other)});
+  take_backup();
+  other.stripes[0].members[0] = {MemberId{77}, spare_ids[0]};
+  commit_transaction({state.make_write(other)});
+  restore_members();
+  finish_restore();
+  repair_until([&] { return get_granted_bytes() == kPendingBytes; });
+  EXPECT_EQ(std::ranges::count(get_stripe().members, spare_ids[1], &Member::store_id), 1);
+  expect_bookings_within_capacity();
+}
+
+TEST_F(RestoreTest, PendingReservationIsGrantedOnlyAfterItsMoves) {
+  nodes[get_node_index(get_stripe().members[0].store_id)].stores[0].capacity_iops = 5000;
+  advance_time(1s);
+  const std::uint64_t granted_iops = state.get_volume("a").qos.reservation_iops;
+  execute_plan([&](const Context& context) {
+    return plan_update(
+        context, {.name = "a", .reservation_iops = 8000, .limit_iops = 8000, .request_id = "1"});
+  });
+  const wire::Lease lease = reach_epoch();
+  detach_volume(make_clean_report(lease, 1));
+  copy_effect_log();
+  restore_backup();
+  add_members_of(lease);
+  finish_restore();
+  run_planner();
+  EXPECT_EQ(state.get_volume("a").get_granted_qos().reservation_iops, granted_iops);
+  repair_until([&] { return state.get_volume("a").get_granted_qos().reservation_iops == 8000; });
+  expect_bookings_within_capacity();
 }
 
 TEST_F(RestoreTest, DrainContinuesAndMaintenanceEnds) {
@@ -1145,6 +1430,7 @@ TEST_F(RestoreTest, ClaimTurnsNoInterimReservationIntoAnOverride) {
   add_members_of(lease);
   send_claim(lease);
   finish_restore();
+  run_planner();
   const VolumeRecord& volume = state.get_volume("a");
   EXPECT_EQ(volume.get_granted_qos(), pending.qos);
   EXPECT_FALSE(volume.overrides.reservation_iops);

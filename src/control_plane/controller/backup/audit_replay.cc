@@ -32,6 +32,10 @@ struct Logs {
   // The highest effect_revision of a request's line, which lines of earlier releases lack.
   Revision effect_revision{};
   std::optional<absl::Time> end_time;
+  // The Unix time of the last such line without an effect_revision, in the current file and in each
+  // file that has been read.
+  std::optional<std::uint64_t> request_time_us;
+  std::vector<std::uint64_t> request_log_end_times_us;
   // The start of the oldest rotated file, before which a controller has deleted its lines.
   absl::Time truncation_time = absl::InfinitePast();
 };
@@ -50,9 +54,9 @@ std::set<fs::path> add_effect_logs(std::span<const fs::path> paths) {
 
 void add_request(const Json& line, absl::Time time, Logs& logs) {
   using namespace api;
-  constexpr auto kReplayedPaths =
-      std::to_array<std::string_view>({kRevokePath, kUpdatePath, kRollbackPath, kAssignPath,
-                                       kUnassignPath, kRotateKeyPath, kDetachPath});
+  constexpr auto kReplayedPaths = std::to_array<std::string_view>(
+      {kRevokePath, kUpdatePath, kRollbackPath, kAssignPath, kUnassignPath, kRotateKeyPath,
+       kAttachPath, kDetachPath, kHostReleasePath});
   LoggedRequest request{.time = time, .path = line.value("path", "")};
   if (!line.contains("token") || (line["status"] != 200 && line["status"] < 500) ||
       std::ranges::count(kReplayedPaths, request.path) == 0)
@@ -92,6 +96,8 @@ std::optional<absl::Time> read_line(const std::string& line, Logs& logs) try {
   } else {
     logs.effect_revision =
         std::max(logs.effect_revision, json.value("effect_revision", Revision{}));
+    if (json.contains("token") && !json.contains("effect_revision"))
+      logs.request_time_us = absl::ToUnixMicros(time);
     add_request(json, time, logs);
   }
   logs.end_time = std::max(logs.end_time, std::optional{time});
@@ -114,6 +120,8 @@ void read_file(const fs::path& path, Logs& logs) {
   if (line_count > 0 && !start_time)
     throw Error(StatusCode::kInvalidArgument,
                 fmt::format("{} is not a controller's audit_log", path.native()));
+  if (const auto time_us = std::exchange(logs.request_time_us, std::nullopt))
+    logs.request_log_end_times_us.push_back(*time_us);
   if (start_time && path.stem().extension() == fmt::format(".{}", AuditLog::kRotatedFileCount))
     logs.truncation_time = std::max(logs.truncation_time, *start_time);
 }
@@ -195,7 +203,23 @@ AuditReplayResult replay_audit_logs(std::span<const fs::path> paths, absl::Time 
   if (is_complete) std::erase_if(logs.requests, std::mem_fn(&LoggedRequest::has_effect_log));
   std::ranges::move(replay_requests(std::move(logs.requests), backup_time, cluster_keys, records),
                     std::back_inserter(problems));
-  return {std::move(problems), logs.end_time, complete_revision};
+  return {std::move(problems), logs.end_time, complete_revision,
+          std::move(logs.request_log_end_times_us)};
+}
+
+std::optional<LogEnd> read_log_end(const fs::path& audit_log, const std::string& database_id) {
+  Logs logs{database_id, absl::InfiniteFuture()};
+  for (const fs::path& path : add_effect_logs({&audit_log, 1}))
+    if (std::error_code error; fs::is_regular_file(path, error)) read_file(path, logs);
+  // A restore adds lines to the audit log, but no effects.
+  if (logs.effects.empty() && logs.request_log_end_times_us.empty()) return std::nullopt;
+  LogEnd end{logs.effect_revision};
+  // A checkpoint only restates changes. If it has confirmed one, the request's line says so.
+  for (const Effects& effects : logs.effects)
+    if (effects.has_change() && !effects.is_checkpoint())
+      end.revision = std::max(end.revision, effects.revision);
+  if (logs.effects.empty()) end.request_time_us = logs.request_log_end_times_us.front();
+  return end;
 }
 
 }  // namespace keel::controller

@@ -118,8 +118,14 @@ std::pair<Records, RestoreRecord> prepare_records(const ControllerConfig& config
                                                   std::vector<std::string>& warnings) {
   const auto cluster_keys = security::ClusterKeys::load_file(config.cluster_keys_file);
   Records decoded;
-  for (const auto& [key, value] : backup.records) decoded[key] = decode_record(key, value);
+  std::vector<std::string> controller_names;
+  for (const auto& [key, value] : backup.records) {
+    decoded[key] = decode_record(key, value);
+    if (key.starts_with(kControllerKeyPrefix))
+      controller_names.push_back(key.substr(kControllerKeyPrefix.size()));
+  }
   RestoredRecords records{std::move(decoded), backup.revision};
+  records.set_controllers(std::move(controller_names), backup.revision);
   const absl::Time backup_time = absl::FromUnixMicros(backup.time_us);
   const AuditReplayResult replay =
       replay_audit_logs(options.audit_logs, backup_time, cluster_keys, records);
@@ -128,6 +134,9 @@ std::pair<Records, RestoreRecord> prepare_records(const ControllerConfig& config
 
   RestoreRecord restore = records.make_restore_record();
   if (!accepts_incomplete_logs(options)) restore.complete_revision = replay.complete_revision;
+  if (restore.controller_logs.empty()) restore.controller_logs.emplace_back();
+  restore.request_log_end_times_us = replay.request_log_end_times_us;
+  std::ranges::copy(options.accepted_store_ids, std::back_inserter(restore.added_store_ids));
   Records prepared = std::move(records).finish_records(cluster_keys);
   if (std::ranges::any_of(prepared, [&](const auto& entry) {
         const auto* volume = std::get_if<VolumeRecord>(&entry.second);

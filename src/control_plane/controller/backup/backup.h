@@ -25,6 +25,8 @@ struct RestoreOptions {
   bool is_forced = false;                         // Replaces a database that has volumes.
   // Otherwise logs that may lack a confirmed change are refused, unless they are "/dev/null".
   bool allows_incomplete_logs = false;
+  // Stores of this cluster that neither the backup, the logs nor a node names.
+  std::vector<StoreId> accepted_store_ids;
 };
 
 // Starts the restore that logic/restore.h describes. No controller may be running.

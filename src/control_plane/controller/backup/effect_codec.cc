@@ -27,7 +27,7 @@ namespace keel::api {
 KEEL_JSON_FIELDS(controller::VolumeEffect, state, is_deleted);
 KEEL_JSON_FIELDS(controller::Effects, previous_revision, revision, volumes, revoked_tokens,
                  cluster_key_id, generations, base_revision, backup_revision, drains,
-                 preceding_revision);
+                 preceding_revision, controller_names);
 KEEL_JSON_FIELDS(controller::EncodedRecord, key, value);
 KEEL_JSON_FIELDS(controller::EffectLine, time, effects, records, database_id);
 

@@ -38,6 +38,11 @@ void EffectLog::replace_state(EffectTracker tracker) {
   enqueue_effects(tracker_.make_checkpoint());
 }
 
+void EffectLog::set_controller(const std::string& name, bool exists) {
+  const std::scoped_lock lock(mutex_);
+  tracker_.set_controller(name, exists);
+}
+
 void EffectLog::record_writes(Revision revision, const Transaction& writes) {
   const std::scoped_lock lock(mutex_);
   const TimePoint now = BootClock::now();

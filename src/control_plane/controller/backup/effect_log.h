@@ -26,6 +26,8 @@ class EffectLog {
 
   // Starts again from a snapshot of the database.
   void replace_state(EffectTracker tracker);
+  // See EffectTracker::set_controller.
+  void set_controller(const std::string& name, bool exists);
   // `writes` must be the transaction that follows the previous call's.
   void record_writes(Revision revision, const Transaction& writes);
 
@@ -36,6 +38,7 @@ class EffectLog {
   // request confirm. It is zero until this process has seen a change.
   Revision get_confirmed_revision() const;
   std::string get_database_id() const;
+  const std::filesystem::path& get_audit_log_path() const { return audit_log_; }
   // Returns why the file lacks an effect, if it does for longer than usual.
   std::optional<std::string> get_error() const;
 

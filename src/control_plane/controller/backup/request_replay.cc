@@ -7,6 +7,7 @@
 #include "control_plane/api/protocol.h"
 #include "control_plane/controller/logic/access/assignments.h"
 #include "control_plane/controller/logic/leases/attachments.h"
+#include "control_plane/controller/logic/leases/leases.h"
 #include "control_plane/controller/logic/restore/logged_volumes.h"
 #include "control_plane/controller/logic/restore/volume_verification.h"
 #include "control_plane/controller/logic/volumes/rollback.h"
@@ -47,12 +48,15 @@ class RequestReplay {
     const absl::Time restore_time =
         absl::FromUnixMicros(static_cast<std::int64_t>(to_integer(records_.get_base_revision())));
     std::vector<const LoggedRequest*> update_lines;
+    std::vector<const LoggedRequest*> attachment_lines;
     for (const LoggedRequest& line : lines) {
       if (line.time < restore_time) continue;
       if (line.path == api::kRollbackPath) {
         add_rollback(line);
       } else if (line.path == api::kDetachPath) {
         add_detach(line);
+      } else if (line.path == api::kAttachPath || line.path == api::kHostReleasePath) {
+        attachment_lines.push_back(&line);
       } else if (line.path != api::kRotateKeyPath) {
         update_lines.push_back(&line);
       } else if (line.is_confirmed && !precedes_backup(line)) {
@@ -63,6 +67,7 @@ class RequestReplay {
     for (const LoggedRequest* line : update_lines) add_update(*line);
     for (const auto& [lineage_id, updates] : updates_) replay_updates(lineage_id, updates);
     replay_detaches();
+    check_releases(attachment_lines);
     return std::move(problems_);
   }
 
@@ -285,6 +290,57 @@ class RequestReplay {
       std::copy_n(epochs.rbegin(), std::min(epochs.size(), kDetachedEpochCountMax),
                   std::back_inserter(get_or_create_replay(lease).detached_epochs));
     }
+  }
+
+  // A release's line has only a host's name, and no line has the epoch of an attach. The released
+  // host could therefore claim the volumes that it had, unless it has been unassigned from them.
+  void check_releases(const std::vector<const LoggedRequest*>& lines) {
+    std::map<std::pair<std::string, std::string>, std::set<std::string>> holders;  // By volume.
+    for (const auto& [key, volume_id] : volume_ids_) {
+      const VolumeRecord& volume = records_.get_volumes().at(volume_id);
+      std::set<std::string>& names = holders[{volume.tenant, volume.name}];
+      names.emplace(volume.lease.get_attachment_holder());
+      if (const auto standby = get_standby_info(volume.lease)) names.insert(standby->holder);
+    }
+    for (const LoggedRequest* line : lines) {
+      if (precedes_backup(*line)) continue;
+      try {
+        if (line->path == api::kAttachPath) {
+          const auto attach = api::decode_json<api::AttachRequest>(line->body);
+          holders[{line->tenant, attach.volume_name}].insert(attach.holder);
+          continue;
+        }
+        const std::string host_name = api::decode_json<api::NodeSelector>(line->body).name;
+        for (auto& [volume, names] : holders) {
+          const auto is_released = [&](const auto& name) {
+            return is_holder_on_host(name, host_name);
+          };
+          if (std::erase_if(names, is_released) == 0 ||
+              is_unassigned_after(*line, volume.first, volume.second, host_name))
+            continue;
+          problems_.push_back(fmt::format(
+              "they lack the lease of volume \"{}\" of tenant \"{}\" that the release of host "
+              "\"{}\" has ended, so that release must be repeated",
+              volume.second, volume.first, host_name));
+        }
+      } catch (const Error&) {
+        // The request is invalid, so it was not applied.
+      }
+    }
+  }
+
+  bool is_unassigned_after(const LoggedRequest& release, const std::string& tenant,
+                           const std::string& volume_name, const std::string& host_name) const {
+    const auto volume_id =
+        volume_ids_.find(get_record_key(VolumeRecord{.name = volume_name, .tenant = tenant}));
+    if (volume_id == volume_ids_.end()) return false;
+    const auto updates = updates_.find(lineage_ids_.at({tenant, volume_id->second}));
+    return updates != updates_.end() &&
+           std::ranges::any_of(updates->second, [&](const Update& update) {
+             const LoggedRequest& line = *update.line;
+             return line.path == api::kUnassignPath && line.is_confirmed &&
+                    line.time >= release.time && update.host_name == host_name;
+           });
   }
 
   void add_problem(const VolumeRecord& volume, std::string_view change) {

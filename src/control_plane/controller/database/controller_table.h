@@ -10,7 +10,7 @@
 namespace keel::controller {
 
 // Each controller rewrites the key with its name. These keys are not records: no plan is
-// conditional on them, and no backup has them.
+// conditional on them, and no restore writes them.
 inline constexpr std::string_view kControllerKeyPrefix = "controllers/";
 
 struct ControllerHeartbeat {

@@ -390,8 +390,10 @@ void Database::load_snapshot() {
   const Revision revision = etcd_.read_prefix(config_.etcd_prefix, [&](const EtcdEntry& entry) {
     if (entry.key == head_key_) head_version_ = entry.version;
     const std::string record_key = entry.key.substr(config_.etcd_prefix.size());
-    if (record_key.starts_with(kControllerKeyPrefix))
+    if (record_key.starts_with(kControllerKeyPrefix)) {
+      effects.set_controller(record_key.substr(kControllerKeyPrefix.size()), /*exists=*/true);
       return controllers.apply_heartbeat(record_key, entry.value, entry.revision, BootClock::now());
+    }
     const Record record = decode_record(record_key, entry.value);
     state.load_record(record_key, entry.revision, record);
     effects.load_record(record_key, entry.revision, record);
@@ -439,6 +441,7 @@ std::optional<Database::DecodedRevision> Database::decode_revision(
     const std::string key = entry.key.substr(config_.etcd_prefix.size());
     if (key.starts_with(kControllerKeyPrefix)) {
       decoded.heartbeats[key] = entry.value;
+      effect_log_.set_controller(key.substr(kControllerKeyPrefix.size()), entry.value.has_value());
       continue;
     }
     decoded.writes.push_back({.key = key, .record = decode_record(key, entry.value)});

@@ -56,8 +56,11 @@ KEEL_JSON_FIELDS(controller::TombstoneRecord, command_id, attempt_number);
 KEEL_JSON_FIELDS(controller::TenantRecord, quota, request_ids);
 KEEL_JSON_FIELDS(controller::TokenRecord, info, is_revoked);
 KEEL_JSON_FIELDS(controller::ClusterKeyRecord, current_id);
+KEEL_JSON_FIELDS(controller::LogEnd, revision, request_time_us);
+KEEL_JSON_FIELDS(controller::ControllerLog, controller_name, end);
 KEEL_JSON_FIELDS(controller::RestoreRecord, base_revision, phase, backup_revision,
-                 complete_revision, drains);
+                 complete_revision, drains, controller_logs, request_log_end_times_us,
+                 added_store_ids, are_claims_closed);
 KEEL_JSON_FIELDS(controller::OrphanRecord, store_id, entry);
 KEEL_JSON_FIELDS(controller::IdentityRecord, database_id);
 KEEL_JSON_FIELDS(controller::LeaderRecord, name);

@@ -202,7 +202,8 @@ std::string Api::report_leases(const ApiRequest& request) {
   const bool is_periodic = std::ranges::all_of(reports, [](const api::HolderReport& report) {
     return report.activity && report.grants_revision != Revision{} && report.report.stripes.empty();
   });
-  return execute_request(
+  bool has_grants = false;
+  std::string reply = execute_request(
       request, [&](const Context& context) { return plan_reports(context, reports); },
       [&](const Context& context) {
         activity_.record_reports(context, reports);
@@ -212,10 +213,14 @@ std::string Api::report_leases(const ApiRequest& request) {
         for (const api::HolderReport& report : reports) {
           updates.push_back(build_lease_update(context, report));
           updates.back().is_io_recorded = usage_queue_.add_report(context, report.report);
+          has_grants |= !updates.back().grants.empty() || updates.back().next_lease;
         }
         return updates;
       },
       is_periodic ? &Database::execute_poll : &Database::execute_request);
+  // A restore relies on the effect log for the size and the attachment that a holder has got.
+  if (has_grants) database_.get_effect_log().wait_until_durable();
+  return reply;
 }
 
 // Every holder polls this. A stale digest only delays a report, and shards fence by themselves.

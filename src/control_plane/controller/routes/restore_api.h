@@ -14,6 +14,9 @@ class RestoreApi : private RequestExecutor {
   // Returns `routes` and its own. Those that change volumes answer kUnavailable during a restore,
   // whose records would justify neither a change nor a final refusal.
   std::vector<Route> add_routes(std::vector<Route> routes);
+
+ private:
+  std::string finish_restore(const ApiRequest& request);
 };
 
 }  // namespace keel::controller

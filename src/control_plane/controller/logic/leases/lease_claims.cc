@@ -148,6 +148,10 @@ VolumeRecord apply_claim(const Context& context, const api::HolderReport& report
     set_assignment(volume, *context.host_name, /*is_assigned=*/true);
   volume.size_bytes = std::max(volume.size_bytes, first_grant.volume_size_bytes);
   if (!is_outdated) copy_settings(context.policy, first_grant, volume);
+  const api::Allocation granted = volume.get_granted_allocation();
+  volume.set_granted_allocation(
+      {std::max(granted.size_bytes, first_grant.volume_size_bytes),
+       is_outdated ? granted.reservation_iops : first_grant.capability.qos.reservation_iops});
   volume.stripes.resize(claim.stripes.size());
   for (const wire::StripeGrant& grant : claim.stripes) {
     StripeRecord& stripe = volume.stripes[grant.capability.stripe_index];
@@ -264,7 +268,7 @@ bool needs_standby_claim(const ClusterState& state, VolumeId volume_id, Revision
 
 bool needs_claim(const ClusterState& state, VolumeId volume_id, LeaseEpoch lease_epoch) {
   const VolumeRecord* volume = state.find_volume(volume_id);
-  if (volume == nullptr) return state.is_restoring();
+  if (volume == nullptr) return state.is_restoring() && !state.get_restore().are_claims_closed;
   if (volume->is_predecessor()) return false;  // Its holders are from before the rollback.
   return (volume->provenance == Provenance::kBackup && lease_epoch >= volume->lease.epoch) ||
          (volume->provenance == Provenance::kClaim && lease_epoch > volume->lease.epoch);

@@ -176,6 +176,7 @@ bool has_current_replicas(const wire::StripeReport& report, QuorumLayout layout)
 // Adds the writes of other records than `volume` to `transaction`.
 void apply_report(const ClusterState& state, const wire::LeaseReport& report, VolumeRecord& volume,
                   Transaction& transaction) {
+  const bool was_moving = volume.has_destination();
   complete_snapshot(state, report, volume, transaction);
   for (std::size_t index = 0; index < report.stripes.size(); ++index) {
     StripeRecord& stripe = volume.stripes[index];
@@ -185,7 +186,7 @@ void apply_report(const ClusterState& state, const wire::LeaseReport& report, Vo
   }
   volume.lease.report_number = report.report_number;
   volume.lease.is_takeover &= !report.is_exclusive;
-  if (volume.interim_allocation && !volume.has_destination()) {
+  if (volume.interim_allocation && was_moving && !volume.has_destination()) {
     volume.interim_allocation.reset();
     volume.reissue_grants();
   }

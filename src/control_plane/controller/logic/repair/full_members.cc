@@ -1,6 +1,7 @@
 #include "control_plane/controller/logic/repair/full_members.h"
 
 #include "control_plane/controller/logic/repair/maintenance.h"
+#include "control_plane/controller/logic/repair/pending_increases.h"
 #include "control_plane/controller/logic/repair/replacement.h"
 #include "control_plane/controller/logic/volumes/clones.h"
 #include "data_plane/shard/space_limits.h"
@@ -59,6 +60,8 @@ std::optional<StripeRecord> move_unsyncable_replica(const Context& context,
   const StripeRecord& stripe = volume.stripes[stripe_index];
   // With several excluded replicas, the next one's turn comes when the first has rejoined.
   const std::uint32_t slot = stripe.get_quorum().get_excluded_replicas().find_first().value_or(0);
+  // The end of this move would grant such an increase.
+  if (has_unplanned_increase(volume)) return std::nullopt;
   if (!stripe.is_excluding(slot) || stripe.is_replacing(slot) || stripe.members[slot].destination ||
       find_avoided_slot(context.state, stripe) ||
       !std::ranges::all_of(stripe.members,

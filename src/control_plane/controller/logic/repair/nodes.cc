@@ -121,10 +121,10 @@ void check_store_ownership(const Context& context, const Heartbeat& heartbeat) {
     if (state.is_restoring() && store.reconciled_revision != Revision{} &&
         is_foreign_store(context, heartbeat, store.store_id)) {
       refuse_node(heartbeat.node_name,
-                  fmt::format("{}, which neither the backup nor any node's recorded generations "
-                              "name; remove the disk if it is another cluster's, or else stop the "
-                              "node and delete node-*.generations in its state_directory",
-                              subject));
+                  fmt::format("{}, which neither the backup, the logs nor any node names; remove "
+                              "the disk if it is another cluster's, or else restore again with "
+                              "--force --accept-store {:016x}",
+                              subject, to_integer(store.store_id)));
     }
     // A store that is newer than the backup is accepted, because all its members are kept.
     // After the restore, only a known node may bring one, such as on a disk that was not mounted.
@@ -140,11 +140,12 @@ void check_store_ownership(const Context& context, const Heartbeat& heartbeat) {
         (entry == nullptr ? Revision{} : get_node_revision(state, entry->node_name))) {
       refuse_node(
           heartbeat.node_name,
-          fmt::format(
-              "{} with reconciled_revision={}, which this cluster's database did "
-              "not issue; check the controller and etcd URLs, {}or empty the device",
-              subject, to_integer(store.reconciled_revision),
-              precedes_restore ? "restore again if the store is newer than the backup, " : ""));
+          fmt::format("{} with reconciled_revision={}, which this cluster's database did "
+                      "not issue; check the controller and etcd URLs, {}or empty the device",
+                      subject, to_integer(store.reconciled_revision),
+                      precedes_restore
+                          ? "restore again with --accept-store if it is newer than the backup, "
+                          : ""));
     }
   }
 }

@@ -283,10 +283,12 @@ void RepairPlanner::plan_candidates(const Context& context, Transaction& transac
         update_candidates(context, *volume, placer, stalls_.get_candidate_stalls(volume_id));
     if (changed) {
       transaction.push_back(context.state.make_write(std::move(*changed)));
-    } else if (awaits_candidate(context, *volume)) {
-      stalls_.record_candidate_wait(context, volume_id);
-      if (has_waiting_increase(*volume)) waiting_increases.push_back(volume);
+      continue;
     }
+    const bool is_waiting = awaits_candidate(context, *volume);
+    if (is_waiting) stalls_.record_candidate_wait(context, volume_id);
+    if (has_unplanned_increase(*volume) || (is_waiting && has_waiting_increase(*volume)))
+      waiting_increases.push_back(volume);
   }
   if (transaction.empty() && !waiting_increases.empty()) {
     const VolumeRecord& volume =

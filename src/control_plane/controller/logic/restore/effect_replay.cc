@@ -102,6 +102,8 @@ EffectReplayResult replay_effects(std::vector<Effects> log, RestoredRecords& rec
   std::map<StoreId, std::uint64_t> generations;
   for (Effects& effects : log) {
     for (const security::Sha256& sha256 : effects.revoked_tokens) records.revoke_token(sha256);
+    if (effects.controller_names && !restates_older_backup(effects, backup_revision))
+      records.set_controllers(*effects.controller_names, effects.revision);
     if (effects.revision <= backup_revision || restates_older_backup(effects, backup_revision))
       continue;
     for (const auto& [store_id, generation] : effects.generations)

@@ -43,6 +43,11 @@ void EffectTracker::load_record(const std::string& key, Revision key_revision,
   apply_other_record(record, unused);
 }
 
+void EffectTracker::set_controller(const std::string& name, bool exists) {
+  have_controllers_changed_ |=
+      exists ? controller_names_.insert(name).second : controller_names_.erase(name) > 0;
+}
+
 std::optional<Effects> EffectTracker::apply_writes(Revision revision, const Transaction& writes,
                                                    bool is_periodic) {
   const bool was_restoring = is_restoring();
@@ -51,7 +56,9 @@ std::optional<Effects> EffectTracker::apply_writes(Revision revision, const Tran
   for (const Write& write : writes) apply_other_record(write.record, effects);
   if (was_restoring) return make_checkpoint(restore_.complete_revision.value_or(Revision{}));
   if (reported_revision_ == Revision{}) return make_checkpoint();
-  if (!effects.has_change() && !is_periodic) return std::nullopt;
+  if (std::exchange(have_controllers_changed_, false))
+    effects.controller_names.emplace(controller_names_.begin(), controller_names_.end());
+  if (!effects.has_change() && effects.generations.empty() && !is_periodic) return std::nullopt;
   if (is_periodic) effects.generations = list_generations();
   effects.database_id = database_id_;
   reported_revision_ = revision;
@@ -71,6 +78,8 @@ std::optional<Effects> EffectTracker::make_checkpoint(Revision preceding_revisio
                      .generations = list_generations(),
                      .backup_revision = restore_.backup_revision,
                      .database_id = database_id_};
+  checkpoint.controller_names.emplace(controller_names_.begin(), controller_names_.end());
+  have_controllers_changed_ = false;
   if (restore_.base_revision != Revision{}) {
     checkpoint.base_revision = restore_.base_revision;
     checkpoint.preceding_revision = preceding_revision;
@@ -125,7 +134,11 @@ void EffectTracker::apply_other_record(const Record& record, Effects& effects) {
     DrainEffect& last_drain =
         drains_.try_emplace(node->name, DrainEffect{node->name}).first->second;
     if (std::exchange(last_drain, drain) != drain) effects.drains.push_back(drain);
-    generations_[node->name] = list_store_generations(*node);
+    const std::vector<StoreGeneration> generations = list_store_generations(*node);
+    if (!std::ranges::is_permutation(std::exchange(generations_[node->name], generations),
+                                     generations, {}, &StoreGeneration::store_id,
+                                     &StoreGeneration::store_id))
+      std::ranges::copy(generations, std::back_inserter(effects.generations));
   }
 }
 

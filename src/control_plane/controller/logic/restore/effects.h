@@ -29,7 +29,8 @@ struct Effects {
   std::vector<VolumeEffect> volumes;
   std::vector<security::Sha256> revoked_tokens;
   std::optional<security::ClusterKeyId> cluster_key_id;
-  // Every heartbeat changes these, so only checkpoints and periodic results have them.
+  // Every heartbeat changes these, so only checkpoints and periodic results have all of them.
+  // Other results have those of a node with a new store.
   std::vector<StoreGeneration> generations;
   // In the checkpoint of a restored database, the fields of its RestoreRecord.
   std::optional<Revision> base_revision;
@@ -39,11 +40,13 @@ struct Effects {
   // In the checkpoint of a restored database: no effect lies between this
   // revision and `revision`. At the end of the restore, it is its complete_revision or zero.
   std::optional<Revision> preceding_revision{};
+  // All controllers, in a checkpoint and when one has first started or was removed.
+  std::optional<std::vector<std::string>> controller_names{};
 
   bool is_checkpoint() const { return previous_revision == Revision{}; }
   bool has_change() const {
     return is_checkpoint() || !volumes.empty() || !revoked_tokens.empty() || cluster_key_id ||
-           !drains.empty();
+           !drains.empty() || controller_names;
   }
 };
 
@@ -54,6 +57,10 @@ class EffectTracker {
   // Call load_record for each key of a snapshot, and then finish_snapshot.
   void load_record(const std::string& key, Revision key_revision, const Record& record);
   void finish_snapshot(Revision revision) { revision_ = revision; }
+
+  // Controllers are no records. Call it before finish_snapshot, or before the apply_writes of the
+  // revision that has the controller's heartbeat or its removal.
+  void set_controller(const std::string& name, bool exists);
 
   // Returns nothing if `writes` has no effect, unless `is_periodic` is set.
   std::optional<Effects> apply_writes(Revision revision, const Transaction& writes,
@@ -77,6 +84,8 @@ class EffectTracker {
   // By node name.
   std::map<std::string, std::vector<StoreGeneration>> generations_;
   std::map<std::string, DrainEffect> drains_;
+  std::set<std::string> controller_names_;
+  bool have_controllers_changed_ = false;  // Since the last result.
   RestoreRecord restore_;
   std::string database_id_;
 };

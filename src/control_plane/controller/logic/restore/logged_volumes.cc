@@ -7,14 +7,13 @@
 namespace keel::controller {
 namespace {
 
-void apply_settings(const LoggedVolumeRecord& logged, VolumeRecord& volume) {
+void apply_settings(const LoggedVolumeRecord& logged, std::uint64_t granted_bytes,
+                    VolumeRecord& volume) {
   volume.host_names = logged.host_names;
   volume.tier = logged.tier;
   volume.qos = logged.qos;
   volume.overrides = logged.overrides;
-  volume.interim_allocation.reset();
-  if (logged.granted_allocation.reservation_iops != logged.qos.reservation_iops)
-    volume.interim_allocation = {volume.size_bytes, logged.granted_allocation.reservation_iops};
+  volume.set_granted_allocation({granted_bytes, logged.granted_allocation.reservation_iops});
 }
 
 void apply_attachments(const LoggedVolumeRecord& logged, VolumeRecord& volume) {
@@ -69,10 +68,11 @@ void apply_logged_absences(const LoggedVolumeRecord& logged, VolumeRecord& volum
 
 void apply_logged_volume(const LoggedVolumeRecord& logged, VolumeRecord& volume) {
   get_or_create_replay(volume.lease).effect_revision = logged.revision;
-  volume.size_bytes = std::max({volume.get_granted_allocation().size_bytes,
-                                logged.granted_allocation.size_bytes, logged.size_bytes});
+  const std::uint64_t granted_bytes =
+      std::max(volume.get_granted_allocation().size_bytes, logged.granted_allocation.size_bytes);
+  volume.size_bytes = std::max(granted_bytes, logged.size_bytes);
   apply_logged_absences(logged, volume);
-  if (!volume.is_predecessor()) apply_settings(logged, volume);
+  if (!volume.is_predecessor()) apply_settings(logged, granted_bytes, volume);
   if (std::pair{logged.lease_epoch, logged.has_attachment_ended} >=
       std::pair{volume.lease.epoch, volume.lease.has_attachment_ended})
     apply_attachments(logged, volume);

@@ -69,7 +69,7 @@ std::optional<api::RecordedGenerations> select_recorded_generations(const Contex
   auto entry = first_entry;
   do {
     const NodeRecord& node = entry->second.record;
-    // is_foreign_store requires that a node has its own, even if it is removed.
+    // A restore refuses a store that nothing names, so even a removed node gets its own.
     if (node.state != api::NodeState::kRemoved || entry == first_entry) {
       std::ranges::copy(list_store_generations(node), std::back_inserter(generations));
       ++node_count;
@@ -110,6 +110,7 @@ std::vector<StoreGeneration> list_unreported_stores(const Context& context,
 }
 
 bool is_unreported_store(const ClusterState& state, StoreId store_id) {
+  if (std::ranges::count(state.get_restore().added_store_ids, store_id) > 0) return true;
   return std::ranges::any_of(state.get_nodes(), [&](const auto& entry) {
     return std::ranges::count(entry.second.record.unreported_stores, store_id,
                               &StoreGeneration::store_id) > 0;
@@ -117,7 +118,7 @@ bool is_unreported_store(const ClusterState& state, StoreId store_id) {
 }
 
 bool is_foreign_store(const Context& context, const api::Heartbeat& heartbeat, StoreId store_id) {
-  return heartbeat.recorded_generations && context.state.find_store(store_id) == nullptr &&
+  return context.state.find_store(store_id) == nullptr &&
          !is_unreported_store(context.state, store_id) &&
          std::ranges::count(get_returned_generations(context, heartbeat), store_id,
                             &StoreGeneration::store_id) == 0;

@@ -24,8 +24,8 @@ std::vector<api::StoreGeneration> list_unreported_stores(const Context& context,
                                                          const api::Heartbeat& heartbeat);
 // Returns whether a lost database had the store, which has not reported since.
 bool is_unreported_store(const ClusterState& state, StoreId store_id);
-// During a restore, returns whether the node has recorded_generations, and yet nothing shows that
-// the lost database had the store: no record, no claim, and no node's signed generations.
+// During a restore, returns whether nothing shows that the lost database had the store: neither the
+// backup, the logs, a claim, a node's signed generations, nor the operator.
 bool is_foreign_store(const Context& context, const api::Heartbeat& heartbeat, StoreId store_id);
 
 }  // namespace keel::controller

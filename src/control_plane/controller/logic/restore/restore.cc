@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "control_plane/controller/logic/restore/log_end.h"
 #include "control_plane/controller/logic/restore/volume_verification.h"
 #include "keel/status.h"
 
@@ -14,7 +15,8 @@ using api::RestorePhase;
 // A volume with 32 stripes needs 97 writes, and etcd accepts 128.
 constexpr std::size_t kWriteCountMax = 100;
 
-// Moves are not resumed, because they may have ended. The rebalancer corrects any overbooking.
+// Moves are dropped, because they may have ended. After the restore, readmit_increase plans those
+// of a pending increase again, and the rebalancer corrects any other overbooking.
 void prepare_volume(VolumeRecord& volume, Revision backup_revision) {
   volume.provenance = Provenance::kBackup;
   for (StripeRecord& stripe : volume.stripes) {
@@ -46,19 +48,10 @@ std::vector<std::string> list_unreported_nodes(const ClusterState& state) {
   return names;
 }
 
-// Returns a node that knows of an effect after the end of logs that seem complete, or null.
-const NodeRecord* find_later_node(const ClusterState& state) {
-  const RestoreRecord& restore = state.get_restore();
-  if (restore.phase != RestorePhase::kCollecting || !restore.complete_revision) return nullptr;
-  for (const auto& [name, node] : state.get_nodes())
-    if (node.record.effect_revision > *restore.complete_revision) return &node.record;
-  return nullptr;
-}
-
 Transaction plan_phase(const ClusterState& state, RestorePhase phase) {
   RestoreRecord restore = state.get_restore();
   restore.phase = phase;
-  if (find_later_node(state) != nullptr) restore.complete_revision.reset();
+  if (!list_log_problems(state).empty()) restore.complete_revision.reset();
   if (phase == RestorePhase::kFinished) restore.drains.clear();
   return {state.make_write(kRestoreKey, restore)};
 }
@@ -225,15 +218,25 @@ std::optional<Revision> select_effect_revision(const ClusterState& state,
   return std::max(known_revision, confirmed_revision);
 }
 
-void check_log_end(const ClusterState& state) {
-  const NodeRecord* node = find_later_node(state);
-  if (node == nullptr) return;
-  throw Error(StatusCode::kConflict,
-              fmt::format("node \"{}\" knows of a change at revision {}, but the backup and the "
-                          "audit logs end at revision {}; restore again with --force and a newer "
-                          "backup or newer logs, or accept the loss with --allow-incomplete-logs",
-                          node->name, to_integer(node->effect_revision.value_or(Revision{})),
-                          to_integer(state.get_restore().complete_revision.value())));
+void check_replayed_rollbacks(const ClusterState& state) {
+  const RestoreRecord& restore = state.get_restore();
+  if (restore.phase != RestorePhase::kCollecting || !restore.complete_revision ||
+      restore.has_complete_effects() || !list_unreported_nodes(state).empty())
+    return;
+  for (const VolumeId volume_id : state.get_unverified_volume_ids()) {
+    const VolumeRecord& volume = *state.find_volume(volume_id);
+    if (!volume.lineage || volume.is_predecessor()) continue;
+    for (std::uint32_t index = 0; index < volume.stripes.size(); ++index) {
+      if (volume.stripes[index].members[0].store_id != kMissingStoreId ||
+          !state.get_orphans().list_stripe_records(volume_id, index).empty())
+        continue;
+      throw Error(StatusCode::kConflict,
+                  fmt::format("the audit logs lack the members of the last rollback of volume {}, "
+                              "and no node has those of stripe {}; add --allow-incomplete-logs, "
+                              "then repeat that rollback and do not delete the volume",
+                              api::format_volume_name(volume.tenant, volume.name), index));
+    }
+  }
 }
 
 Transaction plan_restore_confirmation(const Context& context) {
@@ -262,12 +265,11 @@ Transaction plan_restore_step(const Context& context) {
   if (transaction.empty()) transaction = plan_next_drain(state);
   if (transaction.empty()) transaction = plan_reader_deletions(state);
   if (!transaction.empty()) return transaction;
-  // A claim after the deletion of its LoggedVolumeRecord could recover a deleted volume, so the
-  // last deletions and kFinished commit together.
+  // A claim after the deletion of its LoggedVolumeRecord could recover a deleted volume.
+  if (RestoreRecord restore = state.get_restore(); !std::exchange(restore.are_claims_closed, true))
+    return {state.make_write(kRestoreKey, restore)};
   transaction = plan_key_deletions(state, state.get_logged_volumes());
-  if (transaction.size() < kWriteCountMax)
-    std::ranges::move(plan_phase(state, RestorePhase::kFinished), std::back_inserter(transaction));
-  return transaction;
+  return transaction.empty() ? plan_phase(state, RestorePhase::kFinished) : transaction;
 }
 
 Transaction plan_orphan_deletion(const Context& context) {

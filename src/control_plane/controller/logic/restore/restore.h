@@ -43,9 +43,9 @@ void check_offline_shards(const ClusterState& state);
 std::optional<Revision> select_effect_revision(const ClusterState& state,
                                                const api::Heartbeat& heartbeat,
                                                Revision confirmed_revision);
-// Throws Error with kConflict if the confirmation is missing, and a node knows of an effect that
-// follows the end of the backup and the logs.
-void check_log_end(const ClusterState& state);
+// Throws Error with kConflict if only the confirmation is missing, and no node has the members of a
+// rollback that was replayed from its request.
+void check_replayed_rollbacks(const ClusterState& state);
 // Starts the verification. Throws Error with kConflict while a node has not reported.
 Transaction plan_restore_confirmation(const Context& context);
 // The leader's next step while the state is_restoring.

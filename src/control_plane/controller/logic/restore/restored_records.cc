@@ -87,17 +87,25 @@ void RestoredRecords::remove_predecessor(VolumeId volume_id) {
 }
 
 void RestoredRecords::raise_generations(const std::map<StoreId, std::uint64_t>& generations) {
+  for (const auto& [store_id, generation] : generations) added_store_ids_.insert(store_id);
   for (auto& [key, record] : records_) {
     auto* node = std::get_if<NodeRecord>(&record);
     if (node == nullptr) continue;
     for (auto* stores : {&node->stores, &node->former_stores}) {
       for (StoreRecord& store : *stores) {
+        added_store_ids_.erase(store.heartbeat.store_id);
         if (const auto entry = generations.find(store.heartbeat.store_id);
             entry != generations.end())
           store.heartbeat.generation = std::max(store.heartbeat.generation, entry->second);
       }
     }
   }
+}
+
+void RestoredRecords::set_controllers(std::vector<std::string> names, Revision revision) {
+  if (names.empty() || revision < controllers_revision_) return;
+  controller_names_ = std::move(names);
+  controllers_revision_ = revision;
 }
 
 void RestoredRecords::add_logged_volume(LoggedVolumeRecord volume) {
@@ -117,6 +125,8 @@ RestoreRecord RestoredRecords::make_restore_record() const {
                         .backup_revision = backup_revision_};
   for (const auto& [name, drain] : drains_)
     if (drain != DrainEffect{name}) restore.drains.push_back(drain);
+  for (const std::string& name : controller_names_) restore.controller_logs.push_back({name});
+  restore.added_store_ids.assign(added_store_ids_.begin(), added_store_ids_.end());
   return restore;
 }
 

@@ -30,7 +30,10 @@ class RestoredRecords {
   void add_volume(VolumeRecord volume, Revision revision);
   // Also removes its snapshots. Any members that nodes still have become orphans.
   void remove_predecessor(VolumeId volume_id);
+  // Also keeps the identifiers of the stores that the backup lacks.
   void raise_generations(const std::map<StoreId, std::uint64_t>& generations);
+  // Sets the controllers that the lost database had at `revision`, unless later ones are known.
+  void set_controllers(std::vector<std::string> names, Revision revision);
   void add_logged_volume(LoggedVolumeRecord volume);
   // A node whose removal the backup has gets the drain only once it has joined again.
   void set_drains(const DrainEffect& drain);
@@ -51,6 +54,9 @@ class RestoredRecords {
   std::map<VolumeId, Revision> added_revisions_;  // The arguments of add_volume.
   std::set<VolumeId> backup_lineage_ids_;
   std::map<std::string, DrainEffect> drains_;  // By node name.
+  std::set<StoreId> added_store_ids_;
+  std::vector<std::string> controller_names_;
+  Revision controllers_revision_{};
 };
 
 }  // namespace keel::controller

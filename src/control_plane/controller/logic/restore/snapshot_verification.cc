@@ -102,6 +102,7 @@ Transaction plan_replacement(const ClusterState& state, VolumeRecord volume,
 }  // namespace
 
 Transaction plan_snapshot_correction(const ClusterState& state, const VolumeRecord& volume,
+                                     std::uint64_t granted_bytes,
                                      std::span<const Orphans> stripe_members) {
   auto found = list_complete_snapshots(stripe_members);
   // The deletion of a snapshot leaves its blocks to the next.
@@ -126,7 +127,7 @@ Transaction plan_snapshot_correction(const ClusterState& state, const VolumeReco
   SnapshotRecord snapshot{.volume_id = volume.volume_id,
                           .snapshot_id = snapshot_id,
                           .name = choose_restored_name(to_integer(snapshot_id), is_taken),
-                          .size_bytes = volume.size_bytes};
+                          .size_bytes = granted_bytes};
   snapshot.create_request_id = get_record_key(snapshot);
   return plan_replacement(state, volume, std::move(snapshot), stripes);
 }

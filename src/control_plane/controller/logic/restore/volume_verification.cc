@@ -303,6 +303,12 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
   const ClusterState& state = context.state;
   VolumeRecord volume = restored;
   const bool is_claimed = verify_lease(context, volume);
+  // Only a claim or the effect log shows that no holder has got a pending size. Otherwise data may
+  // lie beyond the previous one.
+  const bool may_have_grown = !is_claimed && !state.get_restore().has_complete_effects();
+  api::Allocation granted = volume.get_granted_allocation();
+  if (may_have_grown) granted.size_bytes = volume.size_bytes;
+  volume.set_granted_allocation(granted);
   // A holder that was attaching at its claim may have written since the inventories. Any two of its
   // members have those writes, but a former member that looks equally current does not.
   const bool has_latest_claim =
@@ -330,7 +336,8 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
   if (std::ranges::all_of(stripe_members, [](const Orphans& members) {
         return members.size() >= 2 || (!members.empty() && !members.front()->entry.is_witness());
       })) {
-    if (Transaction writes = plan_snapshot_correction(state, restored, stripe_members);
+    if (Transaction writes =
+            plan_snapshot_correction(state, restored, granted.size_bytes, stripe_members);
         !writes.empty())
       return writes;
     volume.last_snapshot_id = skip_untraced_values(
@@ -359,7 +366,6 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
   std::erase_if(transaction,
                 [](const Write& write) { return write.expected_revision == Revision{}; });
   volume.provenance = Provenance::kVerified;
-  volume.interim_allocation.reset();  // Its moves are not resumed.
   transaction.push_back(state.make_write(std::move(volume)));
   return transaction;
 }

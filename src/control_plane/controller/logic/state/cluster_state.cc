@@ -43,7 +43,7 @@ std::shared_ptr<const VolumeRecord> resolve_revisions(VolumeRecord volume, Revis
 
 bool is_unsettled(const VolumeRecord& volume) {
   return volume.lease.holder_kind == HolderKind::kRepair || volume.is_reader ||
-         volume.is_snapshot_pending || volume.lease.needs_fencing() ||
+         volume.is_snapshot_pending || volume.lease.needs_fencing() || volume.interim_allocation ||
          std::any_of(volume.stripes.begin(), volume.stripes.end(), [](const StripeRecord& stripe) {
            return !stripe.is_clean || stripe.candidate || stripe.has_destination() ||
                   std::ranges::any_of(stripe.members, &Member::is_given_up);

@@ -279,7 +279,7 @@ struct VolumeRecord {
   // The request_id of recent updates, the latest last.
   std::vector<std::string> update_request_ids;
   // What the holder gets, instead of size_bytes and qos.reservation_iops, until the members that do
-  // not fit their stores have reached their destinations.
+  // not fit their stores have reached their destinations. After a restore, they have none yet.
   std::optional<api::Allocation> interim_allocation;
   LeaseRecord lease;
   std::vector<StripeRecord> stripes;
@@ -319,6 +319,12 @@ struct VolumeRecord {
   api::Allocation get_booked_allocation() const { return {size_bytes, qos.reservation_iops}; }
   api::Allocation get_granted_allocation() const {
     return interim_allocation.value_or(get_booked_allocation());
+  }
+  // Grants at most the booked allocation.
+  void set_granted_allocation(const api::Allocation& allocation) {
+    interim_allocation = {std::min(allocation.size_bytes, size_bytes),
+                          std::min(allocation.reservation_iops, qos.reservation_iops)};
+    if (interim_allocation == get_booked_allocation()) interim_allocation.reset();
   }
   qos::Settings get_granted_qos() const {
     qos::Settings settings = qos;
@@ -514,6 +520,20 @@ struct LoggedVolumeRecord {
   bool operator==(const LoggedVolumeRecord&) const = default;
 };
 
+// Where a controller's own logs end.
+struct LogEnd {
+  Revision revision{};  // That of the last change.
+  // Set only if the controller has no effect log: the Unix time of its last request.
+  std::optional<std::uint64_t> request_time_us{};
+};
+
+// A controller of the lost database. See log_end.h.
+struct ControllerLog {
+  // Empty if neither the backup nor the logs list the controllers. It then stands for any one.
+  std::string controller_name;
+  std::optional<LogEnd> end{};  // Absent until the controller has reported.
+};
+
 struct RestoreRecord {
   // Is added to etcd's revisions. It is above every revision from before the restore.
   Revision base_revision{};
@@ -524,6 +544,17 @@ struct RestoreRecord {
   std::optional<Revision> complete_revision{};
   // The logged drains, whose nodes and stores the backup may lack. Empty once the restore ends.
   std::vector<DrainEffect> drains{};
+  std::vector<ControllerLog> controller_logs{};
+  // Set only if no effect log was replayed: the Unix time of the last request in each audit log.
+  std::vector<std::uint64_t> request_log_end_times_us{};
+  // The stores that the backup lacks, and that the effect log or the operator has named.
+  std::vector<StoreId> added_store_ids{};
+  // All volumes are verified, and no claim adds another.
+  bool are_claims_closed = false;
+
+  bool has_complete_effects() const {
+    return complete_revision && request_log_end_times_us.empty();
+  }
 };
 
 // A member that a store has reported since a restore, and that no verified volume has.

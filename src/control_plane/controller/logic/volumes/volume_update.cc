@@ -127,7 +127,7 @@ Transaction plan_update(const Context& context, const UpdateVolumeRequest& reque
   if (is_increase || previous.interim_allocation) {
     const Allocation interim = get_minimum(booked, previous.get_granted_allocation());
     if (interim == booked) cancel_moves(context, volume);
-    volume.interim_allocation = volume.has_destination() ? std::optional{interim} : std::nullopt;
+    volume.set_granted_allocation(is_increase && !volume.has_destination() ? booked : interim);
   }
   volume.reissue_grants();
   Transaction transaction = request.new_name && request.new_name != volume.name
