@@ -8,10 +8,6 @@ namespace CLI {
 class App;
 }  // namespace CLI
 
-namespace keel::agent {
-class AgentClient;
-}  // namespace keel::agent
-
 namespace keel::cli {
 
 // Runs the `keel` program. Returns 0, 1 if the command failed, or 2 if the arguments are invalid.
@@ -54,8 +50,9 @@ void add_detach_flag(CLI::App& command, bool& is_forced);
 // Both also take VOLUME@SNAPSHOT.
 void attach_volume(const std::string& name, const AttachFlags& flags, Format format);
 void detach_volume(const std::string& name, bool is_forced, Format format);
-// Detaches by force, and removes this host's block device of the volume, whose I/O would wait.
-void detach_and_disconnect(const agent::AgentClient& client, const std::string& name);
+// Also removes this host's block device of the volume, whose I/O would wait. That needs
+// `is_forced`.
+void detach_and_disconnect(const std::string& name, bool is_forced);
 // Prints where the volume's requests spend their time.
 void explain_volume(const std::string& name, Format format);
 // Prints what the stripes with one surviving replica may lack, and salvages them if allowed.

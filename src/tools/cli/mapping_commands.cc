@@ -1,6 +1,5 @@
 #include <fmt/core.h>
 
-#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "common/config/files.h"
@@ -72,6 +71,11 @@ void map_volume(const MappingOptions& options, Format format) {
       delete_controller(controller);  // Its attachment has ended, so it can never reconnect.
     }
   }
+  if (!is_connected && attachment.connection_count > 0 && !options.is_forced) {
+    throw Error(StatusCode::kConflict,
+                "another NVMe host is connected to the volume through this agent; disconnect it, "
+                "or use --force to replace it");
+  }
   if (!is_connected) connect_controller(address);
   const DevicePaths paths = wait_for_device(public_nqn, attachment.serial_number);
   if (options.is_persistent) add_persistent_mapping(options.name, attachment.serial_number);
@@ -138,24 +142,21 @@ void add_mapping_commands(CLI::App& volume) {
                 "Leave a persistent mapping in place for the next boot");
 }
 
-void detach_and_disconnect(const agent::AgentClient& client, const std::string& name) {
-  const std::vector<KernelController> controllers = list_kernel_controllers();
-  const auto list_nqns = [&] {
-    std::vector<std::string> nqns;
-    if (controllers.empty()) return nqns;
-    for (const agent::AttachmentInfo& attachment : client.list_attachments())
-      if (nvme::is_nvme_uri(attachment.uri)) nqns.push_back(nvme::parse_uri(attachment.uri).nqn);
-    return nqns;
-  };
-  const std::vector<std::string> old_nqns = list_nqns();
-  client.detach_volume(name, /*force=*/true);
-  const std::vector<std::string> new_nqns = list_nqns();
-  for (const KernelController& controller : controllers) {
-    if (std::ranges::count(old_nqns, controller.public_nqn) >
-        std::ranges::count(new_nqns, controller.public_nqn)) {
-      delete_controller(controller);
-    }
+void detach_and_disconnect(const std::string& name, bool is_forced) {
+  const agent::AgentClient client = connect_to_agent();
+  std::vector<KernelController> controllers = list_kernel_controllers();
+  const auto attachment = controllers.empty() ? std::nullopt : client.find_attachment(name);
+  std::erase_if(controllers, [&](const KernelController& controller) {
+    return !attachment || controller.serial_number != attachment->serial_number;
+  });
+  // The agent does not count a controller that has yet to reconnect.
+  if (!controllers.empty() && !is_forced) {
+    throw Error(StatusCode::kConflict,
+                "the volume is a block device of this host; use `keel volume unmap`, or --force to "
+                "fail its I/O");
   }
+  client.detach_volume(name, is_forced);
+  for (const KernelController& controller : controllers) delete_controller(controller);
 }
 
 }  // namespace keel::cli

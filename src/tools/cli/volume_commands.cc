@@ -392,11 +392,8 @@ void add_detach_flag(CLI::App& command, bool& is_forced) {
 }
 
 void detach_volume(const std::string& name, bool is_forced, Format format) {
-  call_with_progress("waiting for the agent to close the export and release the lease", [&] {
-    const agent::AgentClient client = connect_to_agent();
-    if (is_forced) return detach_and_disconnect(client, name);
-    client.detach_volume(name, /*force=*/false);
-  });
+  call_with_progress("waiting for the agent to close the export and release the lease",
+                     [&] { detach_and_disconnect(name, is_forced); });
   if (format == Format::kJson) print_json({{"detached", name}});
 }
 

@@ -1,5 +1,4 @@
-"""A QEMU guest runs a cluster of its own, and uses it through the Linux kernel's NVMe/TCP initiator.
-"""
+"""A QEMU guest runs a cluster of its own, and uses it through Linux's NVMe/TCP initiator."""
 
 import contextlib
 import json
@@ -139,6 +138,7 @@ def test_device_fails_after_a_forced_detach_and_when_fenced(machine):
     machine.run_script(f"""
         path=$(keel volume map ended)
         exec 3> $path
+        [[ $(keel volume detach ended 2>&1) == *'use `keel volume unmap`'* ]]
         keel volume detach ended --force
         if dd if=/dev/zero oflag=direct bs=4k count=1 >&3; then exit 1; fi
 
