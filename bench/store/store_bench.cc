@@ -18,7 +18,7 @@ struct Arguments {
   std::uint64_t cache_mib = 0;
   double warm_up_writes_per_leaf = 10;
   std::uint64_t request_count = 500'000;
-  std::vector<std::string> parts{"reads", "writes", "restart", "list", "sequential", "snapshots"};
+  std::vector<std::string> parts{"reads", "writes", "restart", "sequential", "snapshots", "list"};
 };
 
 double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
@@ -73,6 +73,7 @@ class Benchmark {
   static store::StoreOptions make_options(const Arguments& arguments) {
     store::StoreOptions options;
     if (arguments.cache_mib > 0) options.map_cache_bytes = arguments.cache_mib << 20;
+    if (arguments.cache_mib == 0) options.map_cache_bytes_max = UINT64_MAX;
     return options;
   }
 
@@ -93,10 +94,11 @@ class Benchmark {
 
   void measure_reads() {
     for (const Pattern pattern : {Pattern::kUniform, Pattern::kZipf}) {
-      runner_.run_load({.pattern = pattern, .depth = 32, .request_count = 2 * leaf_count_});
+      const bool is_uniform = pattern == Pattern::kUniform;
+      runner_.run_load(
+          {.pattern = pattern, .depth = 32, .request_count = (is_uniform ? 1 : 4) * leaf_count_});
       const Measurement result = runner_.run_load(
           {.pattern = pattern, .depth = 32, .request_count = arguments_.request_count});
-      const bool is_uniform = pattern == Pattern::kUniform;
       print_figure(fmt::format("Device reads for a read, {}", is_uniform ? "uniform" : "Zipf 0.99"),
                    divide(result.counters.read_request_count, result.request_count),
                    is_uniform ? "1.75" : "1.45");
@@ -131,14 +133,23 @@ class Benchmark {
   }
 
   void measure_listing() {
+    const Sequence after_sequence = runner_.get_last_sequence(0);
+    write_batches(arguments_.request_count);
+    print_figure("Scattered changes listed a second: recent ones", list_changes(after_sequence),
+                 "200000");
+    runner_.get_store().reclaim_space();
+    runner_.run_until_idle();
+    print_figure("  Once all are merged into their leaves", list_changes(after_sequence), "200000");
+  }
+
+  double list_changes(Sequence after_sequence) {
     struct Listing : store::ListOperation {
       void on_completion() override { is_complete = true; }
       bool is_complete = false;
     } listing;
-    listing.after_sequence = runner_.get_last_sequence(0);
+    listing.after_sequence = after_sequence;
     listing.end_block = kStripeBlockCountMax;
-    write_batches(arguments_.request_count);
-    const Measurement result = runner_.measure([&] {
+    return get_rate(runner_.measure([&] {
       std::uint64_t extent_count = 0;
       for (; listing.first_block < listing.end_block; listing.first_block = listing.next_block) {
         runner_.get_member(0).list(listing);
@@ -146,8 +157,7 @@ class Benchmark {
         extent_count += listing.extents.size();
       }
       return extent_count;
-    });
-    print_figure("Scattered changes listed a second", get_rate(result), "200000");
+    }));
   }
 
   void measure_sequential_writes() {
@@ -181,7 +191,7 @@ class Benchmark {
       runner_.run_until_idle();
       return runner_.get_store().get_usage().free_block_count - free_count;
     });
-    print_figure("Deleting all snapshots, until the store is idle, s",
+    print_figure("Deleting all snapshots and merging all updates, busy s",
                  to_seconds(result.elapsed_time));
     print_figure("  Blocks that this frees a second", get_rate(result));
   }

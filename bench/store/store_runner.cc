@@ -72,6 +72,7 @@ void StoreRunner::run_step(TimePoint wake_time) {
   const TimePoint deadline =
       std::min({device_->get_next_deadline(), store_->get_next_deadline(), wake_time});
   if (deadline == kNever) throw std::runtime_error("the store has stopped: " + store_->get_error());
+  if (deadline > now_ + 100ms) timer_time_ += deadline - now_;
   now_ = std::max(now_ + cpu_time, deadline);
   device_->poll(now_);
   if (store_->get_next_deadline() <= now_) store_->poll(now_);
@@ -84,11 +85,11 @@ void StoreRunner::run_until_idle() {
 
 Measurement StoreRunner::measure(const std::function<std::uint64_t()>& action) {
   image_.counters = {};
-  image_.cpu_time = cpu_time_ = {};
+  image_.cpu_time = cpu_time_ = timer_time_ = {};
   step_time_ = std::chrono::steady_clock::now();
   const TimePoint start_time = now_;
   const std::uint64_t request_count = action();
-  return {image_.counters, request_count, now_ - start_time, cpu_time_};
+  return {image_.counters, request_count, now_ - start_time - timer_time_, cpu_time_};
 }
 
 // Returns an index into the concatenation of all members.

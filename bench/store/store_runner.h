@@ -26,7 +26,7 @@ struct Load {
 struct Measurement {
   DeviceCounters counters;
   std::uint64_t request_count = 0;
-  Duration elapsed_time{};
+  Duration elapsed_time{};  // Without the time in which an idle store waits for a timer.
   Duration cpu_time{};
 };
 
@@ -73,6 +73,7 @@ class StoreRunner {
   TimePoint now_{10s};
   std::chrono::steady_clock::time_point step_time_;
   Duration cpu_time_{};
+  Duration timer_time_{};
 };
 
 }  // namespace keel::bench

@@ -144,8 +144,8 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
   if (root.has_key("calibration_file")) node.calibration_file = root.get_path("calibration_file");
   node.state_directory = read_state_directory(root);
   node.config_directory = std::filesystem::absolute(path).parent_path();
-  node.map_cache_bytes =
-      read_size(root, "map_cache", kMapCacheBytesMin, kTebibyte, node.map_cache_bytes);
+  if (root.has_key("map_cache"))
+    node.map_cache_bytes = read_size(root, "map_cache", kMapCacheBytesMin, kTebibyte, 0);
   node.heartbeat_interval =
       read_duration(root, "heartbeat_interval", 10ms, 1min, node.heartbeat_interval);
   node.open_timeout = read_duration(root, "open_timeout", 1s, 24h, node.open_timeout);

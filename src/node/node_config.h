@@ -44,7 +44,7 @@ struct ShardConfig {
 //   disk_shard_count = 4                     # if other nodes share the disk: all shards on it
 //   calibration_file = "disk.calibration"    # then the same file for all of them
 //   state_directory = "/var/lib/keel"        # default: $STATE_DIRECTORY, which systemd sets
-//   map_cache = "256MiB"                     # of each shard
+//   map_cache = "256MiB"                     # of each shard; default: it follows the shard's data
 //   heartbeat_interval = "1s"
 //   open_timeout = "60s"                     # how long one store may delay the others at start
 //   scrub_interval = "168h"                  # between the starts of two passes over a store
@@ -78,7 +78,7 @@ struct NodeConfig {
   std::uint64_t capacity_iops_min = 0;
   std::size_t disk_shard_count = 1;
   std::optional<std::filesystem::path> calibration_file;
-  std::uint64_t map_cache_bytes = std::uint64_t{256} << 20;
+  std::optional<std::uint64_t> map_cache_bytes;
   Duration heartbeat_interval = 1s;
   Duration open_timeout = 1min;
   Duration scrub_interval = shard::ShardOptions{}.scrub_interval;

@@ -11,6 +11,9 @@ namespace {
 
 constexpr unsigned kWordBits = 64;
 constexpr unsigned kRunProbeCountMax = 64;
+constexpr std::size_t kRegionProbeCountMax = 1024;
+constexpr std::uint64_t kRunExtensionBlockCount = 1024;
+constexpr std::uint64_t kSweepBlockCountMin = 1 << 18;
 constexpr std::uint64_t kLogProbeCountMax = 4096;
 // Half of such a log holds about ten writes for each leaf, which share the cost of rewriting it.
 constexpr std::uint64_t kDeviceBlocksPerLogBlock = 128;
@@ -48,12 +51,15 @@ void Allocator::open(const Superblock& superblock) {
   update_usable_counts();
 }
 
+// Single blocks stay at the low addresses, which leaves the free space above them to runs.
 Address Allocator::allocate() {
   if (free_count_ == 0) extend(end_address_ + 1);
+  if (++swept_block_count_ > std::max(get_used_count() / 8, kSweepBlockCountMin))
+    swept_block_count_ = block_word_index_ = 0;
   while (true) {
     const std::uint64_t region_index = block_word_index_ / kRegionWordCount;
     const std::uint64_t end_word_index = (region_index + 1) * kRegionWordCount;
-    if (regions_[region_index]->free_count > 0) {
+    if (region_free_counts_[region_index] > 0) {
       for (; block_word_index_ < end_word_index; ++block_word_index_) {
         const unsigned bit_index = std::countr_one(get_used_word(block_word_index_));
         if (bit_index == kWordBits) continue;
@@ -62,6 +68,7 @@ Address Allocator::allocate() {
       }
     }
     block_word_index_ = region_index + 1 == regions_.size() ? 0 : end_word_index;
+    if (block_word_index_ == 0) swept_block_count_ = 0;
   }
 }
 
@@ -72,8 +79,30 @@ void Allocator::allocate(std::span<BlockPointer> pointers) {
   }
 }
 
-// Returns zero if a bounded search finds no run.
+// Returns zero if a bounded search finds no run, and the allocator manages the whole device.
 Address Allocator::allocate_run(std::uint32_t block_count) {
+  Address address = probe_for_run(block_count);
+  if (address == 0 && select_sparse_region()) address = probe_for_run(block_count);
+  if (address != 0 || end_address_ + kRunExtensionBlockCount > io_queue_.get_block_count())
+    return address;
+  run_word_index_ = end_address_ / kWordBits;
+  extend(end_address_ + kRunExtensionBlockCount);
+  return probe_for_run(block_count);
+}
+
+// Returns whether run_word_index_ is, or a bounded search has moved it, in a half free region.
+bool Allocator::select_sparse_region() {
+  if (region_free_counts_[run_word_index_ / kRegionWordCount] >= kRegionBlockCount / 2) return true;
+  for (std::size_t count = std::min(regions_.size(), kRegionProbeCountMax); count > 0; --count) {
+    if (++sparse_region_index_ >= regions_.size()) sparse_region_index_ = 0;
+    if (region_free_counts_[sparse_region_index_] < kRegionBlockCount / 2) continue;
+    run_word_index_ = sparse_region_index_ * kRegionWordCount;
+    return true;
+  }
+  return false;
+}
+
+Address Allocator::probe_for_run(std::uint32_t block_count) {
   if (free_count_ < block_count) return 0;
   for (unsigned probe_count = 0; probe_count < kRunProbeCountMax; ++probe_count) {
     // A bit of run_starts is set if `length` free blocks start there.
@@ -116,7 +145,7 @@ Address Allocator::allocate_log_segment() {
 void Allocator::mark_used(std::uint64_t word_index, std::uint64_t mask) {
   get_used_word(word_index) |= mask;
   const int block_count = std::popcount(mask);
-  regions_[word_index / kRegionWordCount]->free_count -= block_count;
+  region_free_counts_[word_index / kRegionWordCount] -= block_count;
   free_count_ -= block_count;
 }
 
@@ -125,14 +154,14 @@ void Allocator::mark_free(std::uint64_t word_index, std::uint64_t mask) {
   KEEL_ASSERT((word & mask) == mask);
   word &= ~mask;
   const int block_count = std::popcount(mask);
-  regions_[word_index / kRegionWordCount]->free_count += block_count;
+  region_free_counts_[word_index / kRegionWordCount] += block_count;
   free_count_ += block_count;
 }
 
 void Allocator::extend(std::uint64_t end_address) {
   while (regions_.size() * kRegionBlockCount < end_address) {
-    regions_.push_back(std::make_unique<Region>());
-    regions_.back()->used.fill(~std::uint64_t{0});
+    regions_.emplace_back(std::make_unique<Bitmap>())->fill(~std::uint64_t{0});
+    region_free_counts_.push_back(0);
   }
   while (end_address_ < end_address) {
     const std::uint64_t bit_index = end_address_ % kWordBits;
@@ -143,6 +172,8 @@ void Allocator::extend(std::uint64_t end_address) {
 }
 
 bool Allocator::free_retired(std::size_t count_max) {
+  std::for_each_n(retired_.rbegin(), std::min(count_max, retired_.size()),
+                  [this](Address address) { prefetch_block(address); });
   for (; count_max > 0 && !retired_.empty(); --count_max) {
     mark_free(retired_.back() / kWordBits, get_bit(retired_.back()));
     retired_.pop_back();
@@ -167,9 +198,9 @@ void Allocator::load_region(std::size_t index, const Bitmap& mapped) {
   if (index >= regions_.size()) {
     throw make_damage("bitmap page {} is beyond the device's block_count={}", index, end_address_);
   }
-  const Region& region = *regions_[index];
+  const Bitmap& used = *regions_[index];
   for (std::size_t word_index = 0; word_index < kRegionWordCount; ++word_index) {
-    if ((region.used[word_index] & mapped[word_index]) != 0) {
+    if ((used[word_index] & mapped[word_index]) != 0) {
       throw make_damage("bitmap page {} names a block that is in use or outside the device", index);
     }
     mark_used(index * kRegionWordCount + word_index, mapped[word_index]);

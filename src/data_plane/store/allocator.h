@@ -46,11 +46,9 @@ class Allocator {
   void claim(Address address);
   void load_region(std::size_t index, const Bitmap& mapped);
   // Starts to load what claim(address) needs into the CPU's cache.
-  void prefetch_block(Address address) const {
-    if (address >= end_address_) return;
-    const Region& region = *regions_[address / kRegionBlockCount];
-    __builtin_prefetch(&get_word(region.used, address));
-    __builtin_prefetch(&region.free_count);
+  [[gnu::always_inline]] void prefetch_block(Address address) const {
+    if (address < end_address_)
+      __builtin_prefetch(&get_word(*regions_[address / kRegionBlockCount], address));
   }
 
   // Withholds space from data, for staged writes and for copies of buckets.
@@ -77,14 +75,9 @@ class Allocator {
  private:
   static constexpr std::uint32_t kRegionWordCount = std::tuple_size_v<Bitmap>;
 
-  struct Region {
-    Bitmap used{};  // Also set for blocks that the allocator does not manage.
-    std::uint32_t free_count = 0;
-  };
-
   std::uint64_t get_used_count() const { return end_address_ - free_count_; }
   std::uint64_t& get_used_word(std::uint64_t word_index) {
-    return regions_[word_index / kRegionWordCount]->used[word_index % kRegionWordCount];
+    return (*regions_[word_index / kRegionWordCount])[word_index % kRegionWordCount];
   }
   std::uint64_t get_committed_count() const {
     return get_used_count() + reserved_count_ + map_page_count_ + page_demand_;
@@ -103,9 +96,13 @@ class Allocator {
   void mark_used(std::uint64_t word_index, std::uint64_t mask);
   void mark_free(std::uint64_t word_index, std::uint64_t mask);
   Address allocate_run(std::uint32_t block_count);
+  Address probe_for_run(std::uint32_t block_count);
+  bool select_sparse_region();
 
   IoQueue& io_queue_;
-  std::vector<std::unique_ptr<Region>> regions_;
+  // The used blocks, and those that the allocator does not manage.
+  std::vector<std::unique_ptr<Bitmap>> regions_;
+  std::vector<std::uint16_t> region_free_counts_;
   std::uint64_t first_address_ = 0;
   std::uint64_t end_address_ = 0;  // Of the managed blocks.
   std::uint64_t free_count_ = 0;   // Among the managed blocks.
@@ -123,6 +120,8 @@ class Allocator {
   // Next-fit positions. Single blocks fill the holes that a search for a run passes over.
   std::uint64_t block_word_index_ = 0;
   std::uint64_t run_word_index_ = 0;
+  std::size_t sparse_region_index_ = 0;
+  std::uint64_t swept_block_count_ = 0;  // The single blocks since block_word_index_ was zero.
   std::deque<Address> released_;
   std::deque<Address> retired_;
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/base/prefetch.h"
+
 namespace keel::store {
 
 // Returns the index of the first entry whose key is at least `key`. Interpolation mostly reads one
@@ -85,6 +87,14 @@ void Backlog::extract_entries(Key first_key, Key end_key, std::vector<Entry>& ou
     leaf_count_ -= count_leaves(output);
     return;
   }
+}
+
+void Backlog::prefetch_group(Key key) const {
+  const auto found = groups_.find(key >> kGroupBits);
+  if (found == groups_.end()) return;
+  const std::vector<Entry>& group = found->second;
+  const std::size_t index = group.size() * (key % (Key{1} << kGroupBits)) >> kGroupBits;
+  prefetch_bytes(&group[index], std::min<std::size_t>(group.size() - index, 32) * sizeof(Entry));
 }
 
 Version Backlog::find_version(Key key) const {

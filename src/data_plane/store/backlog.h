@@ -31,6 +31,8 @@ class Backlog {
   // if there are none. Both keys are multiples of kLeafEntryCount.
   void extract_entries(Key first_key, Key end_key, std::vector<Entry>& output);
 
+  // Starts to load what insert() needs for `key` into the CPU's cache.
+  void prefetch_group(Key key) const;
   Version find_version(Key key) const;
   // May show blocks up to `after_sequence` as never written, which makes the run longer.
   Run find_run(Key key, Sequence after_sequence) const;

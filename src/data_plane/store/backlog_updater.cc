@@ -172,6 +172,7 @@ Duration BacklogUpdater::defer_leaf(Layer& layer, Key first_key) {
   Delta& delta = layer.get_frozen_delta();
   const LeafUpdates& leaf = *delta.find_leaf(first_key);
   const RunIndex run_index = backlogs.journal.get_open_run_index();
+  backlog.prefetch_group(delta.prefetch_later_leaf(first_key));
   const std::size_t count = leaf.get_versions().size();
   Key next_key = first_key;
   for (const Version& version : leaf.get_versions()) {

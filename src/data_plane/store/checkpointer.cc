@@ -57,7 +57,9 @@ std::uint64_t Checkpointer::estimate_leaf_writes() const {
 // are written. Half a log of pages needs no allowance: that is the map of a densely written device.
 std::uint64_t Checkpointer::count_committed_log_blocks() const {
   const LogWriter& log = store_.log_writer;
-  const std::uint64_t page_count = estimate_leaf_writes() + frozen_leaf_count_;
+  const std::uint64_t page_count =
+      estimate_leaf_writes() + frozen_leaf_count_ -
+      std::min(frozen_leaf_count_, tree_merger_.get_merged_leaf_count());
   return log.get_used_block_count() + page_count - std::min(page_count, log.get_block_count() / 2);
 }
 
@@ -138,7 +140,11 @@ unsigned Checkpointer::get_pace() const {
   // Or one for each third of the updates that start the next checkpoint.
   const std::uint64_t third_count =
       3 * store_.member_context.changes.update_count / get_update_count_target();
-  return std::max(log_pace, std::min<std::uint64_t>(third_count, 6));
+  // Or one for each log's worth of deferred updates, which take few log blocks for their merges.
+  const std::uint64_t deferred_count =
+      store_.backlogs.layers.empty() ? 0 : store_.member_context.changes.deferrable_leaf_count;
+  const std::uint64_t deferred_pace = 1 + deferred_count / log.get_block_count();
+  return std::max(log_pace, std::min<std::uint64_t>(std::max(third_count, deferred_pace), 6));
 }
 
 // The last eighth of the log is for reserved writes.
@@ -190,6 +196,7 @@ Task Checkpointer::write_checkpoint(CheckpointMode mode) {
   while (store_.log_writer.get_durable_position() < position) co_await store_.runner.wait();
   tree_importer_.complete_operations();
   co_await free_retired_blocks();
+  store_.resize_cache();
   is_scheduled_ |= has_deferred_work();
   // Unlike the idle deadline, this one does not move with each write.
   store_.member_context.changes.has_garbage |= backlog_updater_.has_waiting_fork();

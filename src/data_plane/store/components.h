@@ -13,12 +13,20 @@ namespace keel::store {
 
 // The parts and the state of one store, which recovery fills and checkpoints save.
 struct Components {
+  // With the bitmaps and the backlogs, a store then takes less than 1 GiB for each TiB of data.
+  static constexpr std::uint64_t kCacheBytesPerLeaf = 840;
+
   Components(io::Device& device, BufferPool& pool, const StoreOptions& options)
       : omits_empty_trims(options.omits_empty_trims),
         journal_threshold(options.journal_threshold),
         buffer_pool(pool),
         io_queue(device, failure_latch, options.read_error_timeout),
-        cache(io_queue, pool, failure_latch, options.map_cache_bytes) {}
+        cache(io_queue, pool, failure_latch, options.map_cache_bytes,
+              std::min(options.map_cache_bytes_max,
+                       io_queue.get_block_count_limit() * kCacheBytesPerLeaf / kLeafEntryCount)) {}
+
+  // Has the map cache follow the size of the maps.
+  void resize_cache() { cache.resize(allocator.get_map_page_count() * kCacheBytesPerLeaf); }
 
   // Drops one reference to the page of `subtree`, which becomes garbage if that was the last.
   void release_subtree(const Subtree& subtree) {
@@ -59,6 +67,7 @@ struct Components {
   bool is_superblock_deferred = false;
   Chain root_chain;
   std::deque<Subtree> garbage;  // Subtrees that no map references, whose blocks are still mapped.
+  unsigned pace = 1;            // Of the running slice. See Checkpointer::get_pace.
   TimePoint page_retry_start = kNever;  // While a checkpoint repeats the read of a map page.
 
   TaskRunner runner;  // Last, because a suspended task holds pins.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "common/base/prefetch.h"
+
 namespace keel::store {
 namespace {
 
@@ -94,6 +96,15 @@ void Delta::add_trim(Key first_key, Key end_key, const MapEntry& entry) {
 LeafUpdates* Delta::find_leaf(Key key) const {
   const auto found = leaves_.find(get_leaf_key(key));
   return found == leaves_.end() ? nullptr : found->second;
+}
+
+Key Delta::prefetch_later_leaf(Key key) const {
+  constexpr unsigned kDistance = 4;
+  auto leaf = leaves_.lower_bound(key);
+  for (unsigned count = 0; count < kDistance && leaf != leaves_.end(); ++count) ++leaf;
+  if (leaf == leaves_.end()) return kKeyEnd;
+  prefetch_object(*leaf->second);
+  return leaf->first;
 }
 
 bool Delta::has_update_in_leaf(Key key) const {

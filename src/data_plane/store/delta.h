@@ -61,6 +61,9 @@ class Delta {
   Key find_next_block_key(Key key) const;
   // Returns null if no block in the leaf of `key` has an update.
   LeafUpdates* find_leaf(Key key) const;
+  // Starts to load a leaf shortly after that of `key` into the CPU's cache. Returns its first key,
+  // or kKeyEnd.
+  Key prefetch_later_leaf(Key key) const;
   // Disjoint ranges by their end key. They do not remove blocks.
   const Map<Trim>& get_trims() const { return trims_; }
   // Whether a block or a trim in the leaf of `key` has an update.

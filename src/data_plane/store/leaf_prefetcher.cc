@@ -6,6 +6,7 @@ namespace keel::store {
 namespace {
 
 constexpr std::size_t kLeafCountMax = 96;
+constexpr unsigned kLoadPaceMax = 3;
 
 // Returns the next key after the leaf of `key` whose leaf a merge of `delta` reads.
 Key find_next_leaf_key(const Delta& delta, Key key) {
@@ -69,7 +70,8 @@ Task LeafPrefetcher::retry_unreadable_leaves() {
 }
 
 void LeafPrefetcher::start_lookup(const Leaf& leaf) {
-  TreeCursor cursor(store_.cache, leaf.layer->get_root(), leaf.volume_id);
+  TreeCursor cursor(store_.cache, leaf.layer->get_root(), leaf.volume_id,
+                    TreeCursor::Use::kPrefetch);
   if (!cursor.find_run(leaf.key, Sequence{})) lookups_.push_back({std::move(cursor), leaf});
 }
 
@@ -78,7 +80,8 @@ Task LeafPrefetcher::start_lookups(Layer& layer, Key key, VolumeId volume_id) {
   for (key = delta.find_next_key(key); key < kKeyEnd && leaf_budget_ > 0; --leaf_budget_) {
     if (unreadable_leaves_.size() == kLeafCountMax) break;
     start_lookup({&layer, key, volume_id});
-    if (lookups_.size() == kPageLoadCountMax) co_await advance_lookups(kPageLoadCountMax - 1);
+    const std::size_t count_max = kPageLoadCountMax * std::min(store_.pace, kLoadPaceMax);
+    if (lookups_.size() >= count_max) co_await advance_lookups(count_max - 1);
     co_await store_.runner.charge(3 * kLookupCost);
     key = find_next_leaf_key(delta, key);
   }

@@ -6,7 +6,7 @@
 
 namespace keel::store {
 
-// The most page reads that a checkpoint has outstanding.
+// The most page reads that a checkpoint has outstanding, unless it falls behind.
 inline constexpr std::size_t kPageLoadCountMax = 6;
 
 // Loads the leaves that a checkpoint merges next, several at a time.

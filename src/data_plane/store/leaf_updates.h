@@ -1,9 +1,10 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
 #include <bit>
 #include <memory_resource>
-#include <vector>
 
 #include "data_plane/store/format.h"
 
@@ -31,9 +32,10 @@ inline Version select_version(const Version& newer, const Version& older) {
 // is, so a lookup or an insertion touches few cache lines. Only the low bits of a key count.
 class LeafUpdates {
  public:
-  explicit LeafUpdates(std::pmr::memory_resource* memory) : versions_(memory) {}
+  explicit LeafUpdates(std::pmr::memory_resource* memory)
+      : versions_(std::pmr::polymorphic_allocator<Version>{memory}) {}
 
-  std::span<const Version> get_versions() const { return versions_; }
+  std::span<const Version> get_versions() const { return {versions_.data(), versions_.size()}; }
   bool contains(Key key) const { return (bitmap_[get_word_index(key)] & get_bit(key)) != 0; }
   // Requires contains(key).
   Version& get_version(Key key) { return versions_[count_lower_keys(key)]; }
@@ -71,7 +73,8 @@ class LeafUpdates {
   }
 
   std::array<std::uint64_t, kLeafEntryCount / kWordBits> bitmap_{};
-  std::pmr::vector<Version> versions_;  // In the order of their keys.
+  // In the order of their keys.
+  absl::InlinedVector<Version, 1, std::pmr::polymorphic_allocator<Version>> versions_;
 };
 
 }  // namespace keel::store

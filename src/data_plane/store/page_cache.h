@@ -4,9 +4,12 @@
 #include <boost/container/static_vector.hpp>
 #include <boost/intrusive/unordered_set.hpp>
 #include <deque>
+#include <memory>
+#include <optional>
 #include <vector>
 
 #include "common/base/buffer_pool.h"
+#include "data_plane/store/compact_page.h"
 #include "data_plane/store/io_queue.h"
 
 namespace keel::store {
@@ -16,6 +19,10 @@ namespace keel::store {
 //
 // Each volume that has cached pages has an equal quota. Pages within a quota are evicted last,
 // unless they have long been unused, so a scan replaces its own pages and not its neighbors'.
+//
+// A page is first *new*. After a few hundred further ones, it is either dropped, or *admitted* and
+// kept as a CompactPage. A full cache admits only a sample of the pages of a volume near its quota,
+// so the pages that it keeps are the frequently used ones.
 class PageCache {
   struct Page;
 
@@ -53,6 +60,9 @@ class PageCache {
       return page_->state == PageState::kCorrupt && page_->has_temporary_error();
     }
     bool is_verifying() const { return page_->state >= PageState::kVerifying; }
+    bool is_admitted() const { return page_->is_admitted; }
+    // Has the page admitted, because it will be used once more.
+    void request_admission() const { page_->needs_admission = true; }
     // Both require is_loaded().
     Bytes get_bytes() const { return page_->data.get_bytes(); }
     template <typename T>
@@ -68,10 +78,18 @@ class PageCache {
     Page* page_ = nullptr;
   };
 
+  // The capacity can rise up to `capacity_bytes_max`.
   PageCache(IoQueue& io_queue, BufferPool& buffer_pool, FailureLatch& failure_latch,
-            std::uint64_t capacity_bytes);
+            std::uint64_t capacity_bytes, std::uint64_t capacity_bytes_max);
 
-  std::size_t get_capacity() const { return capacity_; }
+  // In pages that are not compact.
+  std::size_t get_capacity() const {
+    return std::max<std::size_t>(capacity_bytes_ / kFullPageBytes, 1);
+  }
+  // Keeps the capacity within the constructor's bounds.
+  void resize(std::uint64_t capacity_bytes) {
+    capacity_bytes_ = std::clamp(capacity_bytes, capacity_bytes_min_, capacity_bytes_max_);
+  }
 
   std::uint64_t get_corrupt_page_count() const { return corrupt_page_count_; }
 
@@ -83,11 +101,15 @@ class PageCache {
   Pin load_checkpoint_page(BlockPointer pointer) {
     return load(pointer, VolumeId{}, PageState::kLoadingCheckpointPage);
   }
+  // Returns entry `index` of a map page, if that is loaded.
+  std::optional<MapEntry> find_entry(Address address, unsigned index);
+  bool contains(Address address) const { return page_table_.count(address) > 0; }
   // Reads a cached page from the device, and writes it again if that copy is corrupt. The caller
   // keeps the address from being reused while pin.is_verifying().
   void start_verification(const Pin& pin);
   // Caches `data`, one block, and queues it for writing to `address`.
-  BlockPointer write(Address address, Buffer data, VolumeId volume_id = {});
+  BlockPointer write(Address address, Buffer data, VolumeId volume_id = {},
+                     bool is_admitted = false);
   void evict(Address address);
 
   // Submits queued pages in small requests, of which `pace` times a few may be outstanding.
@@ -100,27 +122,39 @@ class PageCache {
   static constexpr std::size_t kUnwrittenCountMax = 48;
   static constexpr std::size_t kWriteRequestCountPerPace = 4;
   static constexpr std::size_t kWritePageCountMax = 8;
+  static constexpr std::size_t kPageOverheadBytes = 176;  // A Page, and its share of the table.
+  static constexpr std::size_t kFullPageBytes = kBlockBytes + kPageOverheadBytes;
 
   using HashNode = boost::intrusive::unordered_set_base_hook<>;
 
   struct Page : Transfer, ListNode<>, HashNode {
     Page(PageCache& owner, BlockPointer page_pointer, Buffer page_data, std::uint32_t& account)
-        : cache(owner),
-          pointer(page_pointer),
+        : pointer(page_pointer),
+          use_time(owner.insertion_count_),
           data(std::move(page_data)),
-          volume_page_count(account),
-          use_time(owner.insertion_count_) {}
+          cache(owner),
+          volume_page_count(account) {}
     void on_done() override { cache.finish_transfer(*this); }
+    bool is_in_use() const { return pin_count > 0 || !is_done(); }
+    bool has_data() const { return data.get_block_count() > 0; }
+    std::size_t count_bytes() const {
+      return kPageOverheadBytes + (has_data() ? kBlockBytes : 0) +
+             (compact ? sizeof(CompactPage) : 0);
+    }
 
-    PageCache& cache;
     BlockPointer pointer;
-    Buffer data;
-    Buffer device_copy;  // In state kVerifying.
-    std::uint32_t& volume_page_count;
     std::uint64_t use_time;  // The cache's insertion count.
+    std::unique_ptr<CompactPage> compact;
     std::uint32_t pin_count = 0;
     PageState state = PageState::kUnwritten;
     std::uint8_t failed_read_count = 0;
+    bool is_new : 1 = true;  // It is in new_pages_. So is an admitted page that was decoded.
+    bool is_admitted : 1 = false;
+    bool needs_admission : 1 = false;
+    Buffer data;                          // Only a compact page that is not new lacks it.
+    std::unique_ptr<Buffer> device_copy;  // In state kVerifying.
+    PageCache& cache;
+    std::uint32_t& volume_page_count;
   };
 
   struct PageWrite : Transfer {
@@ -142,6 +176,10 @@ class PageCache {
 
   Pin load(BlockPointer pointer, VolumeId volume_id, PageState loading_state);
   Page& insert(BlockPointer pointer, Buffer data, VolumeId volume_id);
+  void make_space();
+  void age_page(Page& page);
+  bool should_admit(const Page& page);
+  void decode_page(Page& page);
   void evict_one_page();
   void remove(Page& page);
   void start_transfer(Page& page, PageState state);
@@ -152,11 +190,17 @@ class PageCache {
   IoQueue& io_queue_;
   BufferPool& buffer_pool_;
   FailureLatch& failure_latch_;
-  std::size_t capacity_;
+  std::uint64_t capacity_bytes_min_;
+  std::uint64_t capacity_bytes_max_;
+  std::uint64_t capacity_bytes_;
   ObjectPool<Page> page_pool_;
   std::vector<PageTable::bucket_type> hash_buckets_;
   PageTable page_table_;
-  IntrusiveList<Page> eviction_queue_;  // All pages, in the order of their next probe.
+  IntrusiveList<Page> new_pages_;       // The oldest first.
+  IntrusiveList<Page> eviction_queue_;  // The others, in the order of their next probe.
+  std::size_t new_page_count_ = 0;
+  std::uint64_t used_bytes_ = 0;
+  std::uint32_t sample_state_ = 0;
   std::size_t page_count_ = 0;
   std::uint64_t insertion_count_ = 0;
   // By volume_id modulo the size. Volumes that collide count as one.

@@ -41,8 +41,9 @@ Reader::Job::Job(Reader& owner, TreeCursor tree_cursor)
 
 void Reader::read(const MapView& map, ReadOperation& operation) {
   KEEL_ASSERT(operation.block_count <= kChunkBlockCount);
-  ReadJob& job =
-      read_pool_.create(*this, TreeCursor{cache_, map.layer.get_root(), map.volume_id}, operation);
+  ReadJob& job = read_pool_.create(
+      *this, TreeCursor{cache_, map.layer.get_root(), map.volume_id, TreeCursor::Use::kLookup},
+      operation);
   job.dropped_through = map.dropped_through;
   for (std::uint32_t index = 0; index < operation.block_count; ++index) {
     KEEL_ASSERT(operation.block_indexes[index] < kStripeBlockCountMax);
@@ -123,14 +124,17 @@ Duration Reader::resume_read(ReadJob& job) {
 }
 
 void Reader::list(const MapView& map, ListOperation& operation) {
-  ListJob& job = list_pool_.create(
-      *this,
-      TreeCursor{cache_, map.layer.get_root(), map.volume_id, operation.verifies_cached_pages},
-      operation);
+  ListJob& job =
+      list_pool_.create(*this,
+                        TreeCursor{cache_, map.layer.get_root(), map.volume_id,
+                                   operation.verifies_cached_pages ? TreeCursor::Use::kVerification
+                                                                   : TreeCursor::Use::kScan},
+                        operation);
   operation.extents.clear();
   job.after_sequence = std::max(operation.after_sequence, map.dropped_through);
   job.key = std::min(operation.first_block, kStripeBlockCountMax);
   const Key end_key = std::min(operation.end_block, kStripeBlockCountMax);
+  if (!operation.verifies_cached_pages) job.cursor.enable_read_ahead(end_key);
   for (Key key = job.key; key < end_key && job.delta_runs.size() < kDeltaRunCountMax;) {
     Run run = map.layer.find_delta_run(key, job.after_sequence);
     key = run.end_key = std::min(run.end_key, end_key);

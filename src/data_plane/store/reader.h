@@ -87,7 +87,7 @@ class Reader {
   template <typename JobType>
   void complete(ObjectPool<JobType>& pool, JobType& job) {
     Operation& operation = job.operation;
-    operation.device_read_count = job.device_read_count;
+    operation.device_read_count = job.device_read_count + job.cursor.get_read_ahead_count();
     operation.has_temporary_error = job.has_temporary_error() || job.cursor.has_temporary_error();
     --job_counts_[job.epoch];
     pool.destroy(job);

@@ -212,11 +212,12 @@ class DeviceStore final : public Store {
     }
     if (store_.runner.get_wake_time() <= now) store_.runner.wake();
     if (!store_.runner.is_runnable()) return false;
-    const unsigned pace = is_open_ ? checkpointer_.get_pace() : kRecoveryPace;
-    store_.runner.run_slice(pace);
-    store_.cache.submit_writes(pace);
+    store_.pace = is_open_ ? checkpointer_.get_pace() : kRecoveryPace;
+    store_.runner.run_slice(store_.pace);
+    store_.cache.submit_writes(store_.pace);
     if (!is_open_ && store_.runner.is_idle()) {
       is_open_ = true;
+      store_.resize_cache();
       if (checkpointer_.has_deferred_work()) checkpointer_.schedule();
       schedule_checkpoint();
     }

@@ -11,12 +11,19 @@ namespace keel::store {
 // pins the page that it last reached, so it makes progress however small the cache is.
 class TreeCursor {
  public:
-  TreeCursor(PageCache& cache, const Subtree& root, VolumeId volume_id,
-             bool verifies_cached_pages = false)
-      : cache_(&cache),
-        root_(root),
-        volume_id_(volume_id),
-        verifies_cached_pages_(verifies_cached_pages) {}
+  enum class Use : std::uint8_t {
+    kLookup,        // It reads single entries of cached pages, without decoding those.
+    kPrefetch,      // The pages that it loads stay cached.
+    kScan,          // It asks for ascending keys.
+    kVerification,  // A scan that also has the cache verify the pages that begin in its range.
+  };
+
+  TreeCursor(PageCache& cache, const Subtree& root, VolumeId volume_id, Use use = Use::kScan)
+      : cache_(&cache), root_(root), volume_id_(volume_id), use_(use) {}
+
+  // Has a scan also load the next few leaves below `end_key` that it will need.
+  void enable_read_ahead(Key end_key) { read_ahead_end_key_ = end_key; }
+  std::uint32_t get_read_ahead_count() const { return read_ahead_count_; }
 
   // Returns the run at `key`, or nothing if a page must load first: then call it again, with the
   // same arguments, once !is_waiting(). Versions below `sequence_min` read as never written, which
@@ -25,7 +32,7 @@ class TreeCursor {
 
   bool is_waiting() const {
     return page_.has_page() &&
-           (page_.is_loading() || (verifies_cached_pages_ && page_.is_verifying()));
+           (page_.is_loading() || (use_ == Use::kVerification && page_.is_verifying()));
   }
 
   // Whether the run that find_run() returned for `key` is lost because its page did not load.
@@ -41,6 +48,7 @@ class TreeCursor {
   bool is_in_page(Key key) const {
     return page_.has_page() && key - page_first_key_ < get_span(page_level_);
   }
+  void read_ahead(Key key, Sequence sequence_min);
   const MapEntry& get_page_entry(Key key) const {
     // The entries come first in both kinds of page.
     return page_.get<LeafPage>().entries[(key - page_first_key_) >> get_span_bits(page_level_ - 1)];
@@ -49,12 +57,18 @@ class TreeCursor {
   PageCache* cache_;
   Subtree root_;
   VolumeId volume_id_;
-  bool verifies_cached_pages_;
+  Use use_;
   bool has_temporary_error_ = false;
   PageCache::Pin page_;
   Sequence page_sequence_{};
   unsigned page_level_ = 0;
   Key page_first_key_ = 0;
+  // The last leaf that a lookup passed through.
+  MapEntry leaf_entry_;
+  Key leaf_first_key_ = kKeyEnd;
+  Key read_ahead_key_ = 0;  // The leaves below it have been requested.
+  Key read_ahead_end_key_ = 0;
+  std::uint32_t read_ahead_count_ = 0;
 };
 
 }  // namespace keel::store

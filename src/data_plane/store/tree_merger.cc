@@ -211,9 +211,12 @@ Task TreeMerger::merge_page(Subtree& subtree, Key first_key) {
   Buffer page;
   bool was_exclusive = false;
   co_await copy_page(subtree, first_key, old_page, page, was_exclusive);
+  const bool is_admitted =
+      subtree.level > kLeafLevel || (old_page.has_page() && old_page.is_admitted());
   if (!was_exclusive) old_page = {};
 
   Duration cost = kPageCost;
+  if (subtree.level == kLeafLevel) ++merged_leaf_count_;
   if (subtree.level == kLeafLevel && newer_layer_ != nullptr) {
     co_await merge_repaired_leaf(get_page<LeafPage>(page), first_key);
   } else if (subtree.level == kLeafLevel) {
@@ -223,7 +226,14 @@ Task TreeMerger::merge_page(Subtree& subtree, Key first_key) {
   }
 
   while (store_.cache.is_write_queue_full()) co_await store_.runner.wait();
-  replace_page(subtree, old_page.has_page() ? old_page.get_bytes() : Bytes{}, std::move(page));
+  const Address old_address = subtree.entry.pointer.address;
+  replace_page(subtree, old_page.has_page() ? old_page.get_bytes() : Bytes{}, std::move(page),
+               is_admitted);
+  // Only the merge has used the old page, so it need not displace another.
+  if (was_exclusive && !is_admitted && subtree.entry.pointer.address != old_address) {
+    old_page = {};
+    store_.cache.evict(old_address);
+  }
   co_await store_.runner.charge(cost);
 }
 
@@ -271,6 +281,13 @@ Duration TreeMerger::merge_leaf(LeafPage& page, Key first_key) {
 
   const LeafUpdates* const leaf = delta_->find_leaf(first_key);
   if (leaf == nullptr) return item_count * kItemCost;
+  for (Key key = leaf->find_next_key(first_key); key < end_key;
+       key = key + 1 < end_key ? leaf->find_next_key(key + 1) : end_key) {
+    store_.reference_counts.prefetch_counts({&page.entries[key - first_key], 1},
+                                            /*includes_mapped_bits=*/true);
+  }
+  for (const Version& version : leaf->get_versions())
+    store_.reference_counts.prefetch_counts({&version.entry, 1}, /*includes_mapped_bits=*/true);
   Key key = first_key;
   for (const Version& version : leaf->get_versions()) {
     key = leaf->find_next_key(key);
@@ -341,7 +358,7 @@ void TreeMerger::replace_block(MapEntry& entry, const MapEntry& replacement) {
 }
 
 // Points `subtree` to `page`, or to no page if that is one trimmed or lost range.
-void TreeMerger::replace_page(Subtree& subtree, Bytes old_page, Buffer page) {
+void TreeMerger::replace_page(Subtree& subtree, Bytes old_page, Buffer page, bool is_admitted) {
   if (!old_page.empty()) {
     if (std::memcmp(old_page.data(), page.get_bytes().data(), kBlockBytes) == 0) return;
     free_page(subtree.entry.pointer.address);
@@ -361,7 +378,8 @@ void TreeMerger::replace_page(Subtree& subtree, Bytes old_page, Buffer page) {
   }
   const bool is_uniform =
       address_count == 0 && std::ranges::count(entries, entries.front()) == std::ssize(entries);
-  subtree.entry = is_uniform ? entries.front() : write_page(std::move(page), sequence_max);
+  subtree.entry =
+      is_uniform ? entries.front() : write_page(std::move(page), sequence_max, is_admitted);
 }
 
 void TreeMerger::add_reference(const MapEntry& entry) {
@@ -378,13 +396,13 @@ void TreeMerger::free_block(Address address) {
   store_.allocator.retire(address);
 }
 
-MapEntry TreeMerger::write_page(Buffer page, Sequence sequence_max) {
+MapEntry TreeMerger::write_page(Buffer page, Sequence sequence_max, bool is_admitted) {
   // A listing of what the layer adds to the previous one would not reach this page.
   layer_->has_repairs |= sequence_max <= layer_->previous_sequence;
   const Address address = store_.allocator.allocate();
   store_.reference_counts.set_mapped(address);
   store_.allocator.adjust_map_page_count(1);
-  return {store_.cache.write(address, std::move(page), volume_id_), sequence_max};
+  return {store_.cache.write(address, std::move(page), volume_id_, is_admitted), sequence_max};
 }
 
 void TreeMerger::free_page(Address address) {

@@ -12,7 +12,11 @@ class TreeMerger {
  public:
   explicit TreeMerger(Components& store) : store_(store) {}
 
-  void start_checkpoint() { has_found_bad_sector_ = false; }
+  void start_checkpoint() {
+    has_found_bad_sector_ = false;
+    merged_leaf_count_ = 0;
+  }
+  std::uint64_t get_merged_leaf_count() const { return merged_leaf_count_; }
   // Merges the frozen delta of each layer in the member's image, and empties it. Destroys the
   // deleted layers, or passes them to store.backlogs if they have a backlog.
   Task merge_member(Bucket& bucket, std::size_t member_index);
@@ -48,14 +52,14 @@ class TreeMerger {
   void discard_corrupt_page(Subtree& subtree, Key first_key);
   bool unshare_page(const Subtree& subtree, const Buffer& page);
   void replace_block(MapEntry& entry, const MapEntry& replacement);
-  void replace_page(Subtree& subtree, Bytes old_page, Buffer page);
+  void replace_page(Subtree& subtree, Bytes old_page, Buffer page, bool is_admitted = false);
 
   void add_reference(const MapEntry& entry);
   // Drops one reference, and frees the block if it has none left.
   void release_block(const MapEntry& entry);
   void free_block(Address address);
 
-  MapEntry write_page(Buffer page, Sequence sequence_max);
+  MapEntry write_page(Buffer page, Sequence sequence_max, bool is_admitted = true);
   void free_page(Address address);
   Duration free_garbage_page(const Subtree& subtree, const PageCache::Pin& page);
 
@@ -65,6 +69,7 @@ class TreeMerger {
   // The checkpoint has waited for a page in vain. Writes may wait for it, so it then waits for no
   // garbage page, whose loss only leaks space.
   bool has_found_bad_sector_ = false;
+  std::uint64_t merged_leaf_count_ = 0;  // By the running checkpoint.
   // Of the member that is being merged.
   Bucket* bucket_ = nullptr;
   std::size_t member_index_ = 0;
