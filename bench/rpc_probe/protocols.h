@@ -39,7 +39,7 @@ struct RpcProtocol {
   class Server {
    public:
     Server(TimedCore& core, std::unique_ptr<io::Listener> listener, const Workload& workload)
-        : server_(core.scheduler, core.buffers, std::move(listener), {.seed = {1}},
+        : server_(core.scheduler, core.buffers, std::move(listener), {},
                   [&core, &workload](rpc::ServerConnection& connection) {
                     connection.mark_authenticated();
                     return std::make_unique<Handler>(core, connection, workload);
@@ -72,7 +72,7 @@ struct RpcProtocol {
            ReplyCallback& callback)
         : workload_(workload),
           callback_(callback),
-          client_(core.scheduler, core.buffers, core, {.seed = {2}}),
+          client_(core.scheduler, core.buffers, core, {}),
           last_writes_(workload.peer_count) {
       while (connections_.size() < workload.peer_count) {
         rpc::ConnectionObserver& observer = *this;

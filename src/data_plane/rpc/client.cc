@@ -7,9 +7,9 @@ namespace keel::rpc {
 Client::Client(qos::CoreScheduler& scheduler, BufferPool& buffers, io::Network& network,
                const Options& options)
     : Multiplexer(scheduler, buffers, std::make_unique<StreamPort>(scheduler.get_timers(), network),
-                  options.seed, options.offer),
+                  options.offer),
       network_(network),
-      random_(key_exchange_.draw_number()) {}
+      random_(options.random_seed) {}
 
 Path Client::get_udp_path(const Endpoint& server) {
   io::PacketPort*& port = udp_ports_[server.is_ipv4() ? 1 : 0];

@@ -12,7 +12,7 @@ namespace keel::rpc {
 class Client final : public Multiplexer {
  public:
   struct Options {
-    Seed seed{};
+    std::uint64_t random_seed = 0;  // For backoff jitter.
     Offer offer;
   };
 

@@ -85,12 +85,14 @@ void ClientConnection::on_arrival(const Arrival& arrival) {
     // A clock that has stood still can make it negative.
     const auto sample_us = static_cast<std::int32_t>(get_timestamp_us(now) - header.timestamp_us);
     if (sample_us >= 0) {
-      window_.record_round_trip(std::max(sample_us, 1) * 1us, now);
+      const Duration sample = std::max(sample_us, 1) * 1us;
+      // The time that a packet has waited for this core is no queue in the network.
+      window_.record_round_trip(sample, now, /*is_inflated=*/now - sample < absence_end_);
       if (is_probe_answer && header.packet_bytes >= kBasePacketBytes)
         answered_probe_time_ = std::max(answered_probe_time_, now - sample_us * 1us + 1us);
     }
   }
-  const std::uint32_t lost_count = arrival.ack.lost_packet_count + arrival.missing_packet_count;
+  const std::uint32_t lost_count = arrival.ack.lost_packet_count;
   window_.record_packets(arrival.ack.acknowledged_packet_count + 1, lost_count);
   if ((header.flags & kFlagWindowFull) != 0 || sender_.is_window_full())
     window_.record_full_window();
@@ -106,6 +108,11 @@ void ClientConnection::on_arrival(const Arrival& arrival) {
   if (has_new_status) server_status_ = header.server_status;
   if (has_new_status && is_late() == mtu_.is_blocked()) observer_.on_health_change();
   set_late(mtu_.is_blocked());
+}
+
+void ClientConnection::on_missing_packets(std::uint32_t packet_count) {
+  window_.record_packets(0, packet_count);
+  if (!uses_tcp()) record_loss(PathMtu::Direction::kToClient);
 }
 
 void ClientConnection::on_message(const Message& message) {
@@ -272,16 +279,17 @@ void ClientConnection::update_path(const Arrival& arrival) {
     path_.port = arrival.source.port;
     request_ack();
   } else {
-    const bool is_suspect = (arrival.ack.lost_packet_count > 0 && mtu_.record_loss(kToServer)) ||
-                            (arrival.missing_packet_count > 0 && mtu_.record_loss(kToClient));
+    if (arrival.ack.lost_packet_count > 0) record_loss(kToServer);
     mtu_.record_delivery(kToServer, arrival.ack.largest_packet_bytes);
     mtu_.record_delivery(kToClient, packet_bytes);
-    if (is_suspect) {
-      packet_bytes_ = mtu_.get_packet_bytes();
-      discover_mtu();
-    }
   }
   packet_bytes_ = mtu_.get_packet_bytes();
+}
+
+void ClientConnection::record_loss(PathMtu::Direction direction) {
+  if (!mtu_.record_loss(direction)) return;
+  packet_bytes_ = mtu_.get_packet_bytes();
+  discover_mtu();
 }
 
 void ClientConnection::discover_mtu() {
@@ -324,8 +332,8 @@ Duration ClientConnection::get_timeout(Urgency urgency) const {
   return std::max(timeouts_[get_index(urgency)], round_trip + round_trip / 4 + kTimeoutMin);
 }
 
-// Tracks a quantile: the timeout rises by 1/4 after each false alarm, and falls by 1/128 otherwise,
-// which balances when 3% of the waits exceed it. So probes add a bounded load on any network, and a
+// Tracks a quantile: the timeout rises by 1/4 after each false alarm, and falls by 1/256 otherwise,
+// which balances when 2% of the waits exceed it. So probes add a bounded load on any network, and a
 // stall of any length counts once.
 void ClientConnection::learn_timeout(bool has_loss) {
   const bool is_prompt = unanswered_counts_[get_index(Urgency::kPrompt)] > 0;
@@ -334,7 +342,7 @@ void ClientConnection::learn_timeout(bool has_loss) {
   if (has_loss) {
     backoff_counts_ = {};
   } else if (timeout_count_ == 0) {
-    timeouts_[index] -= timeouts_[index] / 128;
+    timeouts_[index] -= timeouts_[index] / 256;
   } else if (unanswered_counts_[index] > 0) {
     if (backoff_counts_[index] == 0)
       timeouts_[index] = std::min(get_timeout(urgency) * 5 / 4, kSweepInterval);
@@ -369,6 +377,7 @@ void ClientConnection::handle_timeout() {
   }
   if (now < deadline_) return client_.get_timers().schedule(timer_, deadline_);
   if (!is_established_) return send_hello();
+  if (now > deadline_ + CongestionWindow::kTargetDelayMin) absence_end_ = now;
   // If this core was the one that stalled, the answer is waiting in its socket.
   if (!has_deferred_timeout_ && client_.has_unread_input()) {
     set_deadline(now + qos::CoreScheduler::kStepCost);

@@ -44,7 +44,7 @@ class ClientConnection final : public Connection {
   // Disconnects once the present job or timer has returned, for example after a wrong proof.
   void reset();
 
-  // Whether the server owes a packet that has taken longer than 97% of them do, or is not
+  // Whether the server owes a packet that has taken longer than 98% of them do, or is not
   // connected. A request that waits in the server is no such debt, once a probe has found it there.
   bool is_late() const { return late_since_ != kNever; }
   TimePoint get_late_since() const { return late_since_; }
@@ -65,6 +65,7 @@ class ClientConnection final : public Connection {
   void handle_packet(const PacketHeader& header, Bytes packet, const Path& source);
   void on_message(const Message& message) override;
   void on_arrival(const Arrival& arrival) override;
+  void on_missing_packets(std::uint32_t packet_count) override;
   void complete_header(PacketHeader& header) override;
   void on_sweep() override;
 
@@ -76,6 +77,7 @@ class ClientConnection final : public Connection {
   void disconnect();
 
   void update_path(const Arrival& arrival);
+  void record_loss(PathMtu::Direction direction);
   void discover_mtu();
   // Probes the present path, and after a long silence the other one too.
   void probe_server(std::size_t packet_bytes);
@@ -90,12 +92,13 @@ class ClientConnection final : public Connection {
 
   Client& client_;
   ConnectionObserver& observer_;
-  // By Urgency: the unanswered requests, and the silence that about 3% of the waits exceed.
+  // By Urgency: the unanswered requests, and the silence that about 2% of the waits exceed.
   std::array<std::uint32_t, 2> unanswered_counts_{};
   std::array<Duration, 2> timeouts_{};
   TimePoint deadline_ = kNever;  // timer_ may be scheduled earlier.
   TimePoint late_since_;
   TimePoint receive_time_;
+  TimePoint absence_end_;  // The core last returned from missing a deadline then.
   std::uint32_t credit_bytes_ = CongestionWindow::kInitialBytes;
   std::uint16_t server_status_ = 0;
   std::uint8_t timeout_count_ = 0;  // Since the last packet.

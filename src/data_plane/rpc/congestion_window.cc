@@ -22,11 +22,13 @@ constexpr Duration kDrainIntervalMin = kSweepInterval / 8;
 
 }  // namespace
 
-void CongestionWindow::record_round_trip(Duration sample, TimePoint now) {
+void CongestionWindow::record_round_trip(Duration sample, TimePoint now, bool is_inflated) {
+  const bool ends_round = now - sample >= round_start_;
+  if (is_inflated) sample = std::min(sample, base_round_trip_);
   round_minimum_ = std::min(round_minimum_, sample);
   round_sum_ += sample;
   ++sample_count_;
-  if (now - sample >= round_start_) finish_round(sample, now);
+  if (ends_round) finish_round(sample, now);
 }
 
 void CongestionWindow::finish_round(Duration last_sample, TimePoint now) {

@@ -6,8 +6,6 @@
 namespace keel::rpc {
 namespace {
 
-// A packet that would add a further gap is dropped, and thus repeated.
-constexpr std::size_t kPacketRangeCountMax = 1024;
 // Bulk messages stop waiting for their slack once they fill one GSO segment list.
 constexpr std::size_t kBatchBytes = 60 << 10;
 
@@ -19,9 +17,16 @@ Connection::Connection(Multiplexer& multiplexer, Role role)
       role_(role),
       id_(multiplexer.add_connection(*this)),
       receiver_(multiplexer.receiver_pools_),
-      slack_timer_([this] {
-        waits_for_slack_ = false;
-        schedule_output();
+      timers_(std::make_unique<Timers>(*this)) {}
+
+Connection::Timers::Timers(Connection& connection)
+    : slack([&connection] {
+        connection.waits_for_slack_ = false;
+        connection.schedule_output();
+      }),
+      loss([&connection] {
+        connection.detect_losses();
+        connection.schedule_output();
       }) {}
 
 Connection::~Connection() { multiplexer_.remove_connection(id_); }
@@ -33,14 +38,15 @@ void Connection::start_session(const PacketKey::Secret& secret, std::uint32_t pe
   path_ = path;
   packet_bytes_ = kBasePacketBytes;
   next_packet_number_ = kFirstNumber;
-  received_packets_ = NumberSet{kFirstNumber};
 }
 
 void Connection::end_session() {
   unlink();
   sender_.clear();
   receiver_.clear();
-  slack_timer_.cancel();
+  received_packets_ = {};
+  timers_->slack.cancel();
+  timers_->loss.cancel();
   is_ack_due_ = has_unacknowledged_input_ = waits_for_slack_ = false;
   multiplexer_.remove_connection(id_);
   id_ = multiplexer_.add_connection(*this);
@@ -69,16 +75,11 @@ ReceiveResult Connection::receive_packet(const PacketHeader& header, Bytes packe
     return ReceiveResult::kViolation;
   }
   statistics.lost_packet_count += arrival.ack.lost_packet_count;
-  received_packets_.insert(0, tracked_from);
-  if (number > received_packets_.get_end()) {
-    is_ack_due_ = true;
-    if (received_packets_.get_ranges().size() >= kPacketRangeCountMax) {
-      schedule_output();
-      return ReceiveResult::kAccepted;
-    }
-    arrival.missing_packet_count = number - received_packets_.get_end();
+  if (!received_packets_.insert(number, tracked_from, get_time())) {
+    request_ack();  // The peer will repeat this packet's fragments.
+    return ReceiveResult::kAccepted;
   }
-  received_packets_.insert(number, number + 1);
+  if (has_missing_packets()) detect_losses();
   is_ack_due_ |= (header.flags & kFlagAckRequested) != 0;
   const bool has_fragments = header.type == PacketType::kData && !body.empty();
   has_unacknowledged_input_ |= has_fragments;
@@ -90,6 +91,14 @@ ReceiveResult Connection::receive_packet(const PacketHeader& header, Bytes packe
   }
   schedule_output();
   return ReceiveResult::kAccepted;
+}
+
+void Connection::detect_losses() {
+  const std::uint64_t lost_count = received_packets_.detect_losses(get_time());
+  multiplexer_.get_timers().schedule(timers_->loss, received_packets_.get_loss_deadline());
+  if (lost_count == 0) return;
+  is_ack_due_ = true;
+  on_missing_packets(lost_count);
 }
 
 bool Connection::read_acknowledgment(const PacketHeader& header, Bytes& body,
@@ -115,12 +124,13 @@ MessageId Connection::send_message(HeadParts head, const Buffer& data, const Sen
   const bool is_first_unsent = sender_.get_unsent_bulk_bytes() == 0;
   const MessageId id = sender_.add_message(head, data, options);
   if (options.urgency == Urgency::kBulk) {
+    const bool has_waited = waits_for_slack_;
     waits_for_slack_ = (is_first_unsent || waits_for_slack_) && options.slack > Duration{} &&
                        sender_.get_unsent_bulk_bytes() < kBatchBytes;
     if (waits_for_slack_) {
-      multiplexer_.get_timers().schedule(slack_timer_, get_time() + options.slack);
-    } else {
-      slack_timer_.cancel();
+      multiplexer_.get_timers().schedule(timers_->slack, get_time() + options.slack);
+    } else if (has_waited) {
+      timers_->slack.cancel();
     }
   }
   schedule_output();
@@ -140,16 +150,19 @@ void Connection::schedule_output() {
   }
 }
 
-std::size_t Connection::send_packets(std::size_t bytes_max) {
-  if (std::exchange(waits_for_slack_, false)) slack_timer_.cancel();
+std::size_t Connection::send_packets(std::ptrdiff_t& bulk_budget_bytes) {
+  if (std::exchange(waits_for_slack_, false)) timers_->slack.cancel();
   std::size_t byte_count = 0;
-  while ((is_ack_due_ || sender_.has_prompt_output() || sender_.has_bulk_output()) &&
-         byte_count < bytes_max) {
+  while (is_ack_due_ || sender_.has_prompt_output() ||
+         (sender_.has_bulk_output() && bulk_budget_bytes > 0)) {
+    if (!sender_.has_prompt_output() && sender_.has_bulk_output())
+      bulk_budget_bytes -= packet_bytes_;
     const MutableBytes buffer = path_.port->start_packet(path_.peer, packet_bytes_);
     PacketHeader header = start_header(PacketType::kData);
     MutableBytes space =
         buffer.subspan(sizeof(header), packet_bytes_ - sizeof(header) - sizeof(Tag));
-    if (byte_count == 0) write_ack_ranges(header, space);
+    if (byte_count == 0 && has_missing_packets())
+      write_ack_ranges(received_packets_.get_ranges_after_losses(), header, space);
     is_ack_due_ = has_unacknowledged_input_ = false;
     space = space.subspan(sender_.write_fragments(space, next_packet_number_, header.flags));
     finish_packet(header, buffer.first(packet_bytes_ - space.size()), *path_.port);
@@ -164,7 +177,8 @@ Tag Connection::send_control_packet(PacketType type, const Path& path, std::size
   const MutableBytes buffer = path.port->start_packet(path.peer, bytes_max).first(bytes_max);
   PacketHeader header = start_header(type);
   MutableBytes space = buffer.subspan(sizeof(header), bytes_max - sizeof(header) - sizeof(Tag));
-  write_ack_ranges(header, space);
+  // A timeout has already waited for the packets that are only late.
+  write_ack_ranges(received_packets_.get_ranges(), header, space);
   if (type == PacketType::kProbeAnswer) is_ack_due_ = false;
   const std::size_t used_bytes = bytes_max - space.size() + sizeof(id_);
   const MutableBytes packet = buffer.first(std::max(used_bytes, packet_bytes));
@@ -184,8 +198,8 @@ PacketHeader Connection::start_header(PacketType type) {
 }
 
 // The lowest ranges alone are also a true report, only an older one.
-void Connection::write_ack_ranges(PacketHeader& header, MutableBytes& space) {
-  const std::span ranges = received_packets_.get_ranges();
+void Connection::write_ack_ranges(std::span<const NumberSet::Range> ranges, PacketHeader& header,
+                                  MutableBytes& space) {
   if (ranges.empty()) return;
   header.flags |= kFlagAckRanges;
   const std::uint32_t range_count = std::min(ranges.size(), kAckRangeCountMax);

@@ -2,6 +2,7 @@
 
 #include "common/base/prefetch.h"
 #include "data_plane/rpc/multiplexer.h"
+#include "data_plane/rpc/replay_window.h"
 
 namespace keel::rpc {
 
@@ -30,7 +31,7 @@ class Connection : private MessageReceiver::Sink, public ListNode<OutputTag> {
     const PacketHeader& header;
     const Path& source;
     bool is_newest = false;
-    std::uint32_t missing_packet_count = 0;  // In the gap that precedes it.
+
     MessageSender::AckResult ack;
   };
 
@@ -63,6 +64,8 @@ class Connection : private MessageReceiver::Sink, public ListNode<OutputTag> {
 
   // Called before the packet's messages are delivered.
   virtual void on_arrival(const Arrival& arrival) = 0;
+  // Some of the peer's packets have been found lost.
+  virtual void on_missing_packets(std::uint32_t /*packet_count*/) {}
   // Sets the fields whose meaning depends on the role.
   virtual void complete_header(PacketHeader& header) = 0;
   // Called once in kSweepInterval. It may destroy the connection.
@@ -76,11 +79,22 @@ class Connection : private MessageReceiver::Sink, public ListNode<OutputTag> {
  private:
   friend class Multiplexer;
 
+  // A lone exchange does not touch them.
+  struct Timers {
+    explicit Timers(Connection& connection);
+
+    Timer slack;
+    Timer loss;
+  };
+
+  void detect_losses();
   bool read_acknowledgment(const PacketHeader& header, Bytes& body, MessageSender::AckResult& ack);
-  // Sends until `bytes_max` are reached, and returns the bytes sent.
-  std::size_t send_packets(std::size_t bytes_max);
+  // Sends all prompt output, and bulk output until `bulk_budget_bytes` is used up. Returns the
+  // bytes.
+  std::size_t send_packets(std::ptrdiff_t& bulk_budget_bytes);
   PacketHeader start_header(PacketType type);
-  void write_ack_ranges(PacketHeader& header, MutableBytes& space);
+  static void write_ack_ranges(std::span<const NumberSet::Range> ranges, PacketHeader& header,
+                               MutableBytes& space);
   Tag finish_packet(PacketHeader& header, MutableBytes packet, io::PacketPort& port);
 
   const Role role_;
@@ -90,9 +104,9 @@ class Connection : private MessageReceiver::Sink, public ListNode<OutputTag> {
   std::uint32_t id_;
   std::uint32_t peer_id_ = 0;
   std::uint64_t next_packet_number_ = kFirstNumber;
-  NumberSet received_packets_{kFirstNumber};  // The replay window.
+  ReplayWindow received_packets_;
   MessageReceiver receiver_;
-  Timer slack_timer_;
+  const std::unique_ptr<Timers> timers_;
   PacketKey key_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/evp.h>
+#include <openssl/rand.h>
 
 #include <algorithm>
 
@@ -35,36 +36,21 @@ std::optional<Agreement> negotiate_offers(const Offer& first, const Offer& secon
   return Agreement{*version, *level, first.feature_bits & second.feature_bits};
 }
 
-KeyExchange::KeyExchange(const Seed& seed, const Offer& offer)
-    : seed_(seed), offer_(offer), key_pair_(nullptr, EVP_PKEY_free) {
-  const auto private_key = draw_object<Seed>();
-  key_pair_.reset(EVP_PKEY_new_raw_private_key(EVP_PKEY_X25519, nullptr, private_key.data(),
-                                               private_key.size()));
+void draw_secret_bytes(MutableBytes bytes) {
+  KEEL_ASSERT(RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size()) == 1);
+}
+
+KeyExchange::KeyExchange(const Offer& offer)
+    : offer_(offer), key_pair_(EVP_PKEY_Q_keygen(nullptr, nullptr, "X25519"), EVP_PKEY_free) {
   std::size_t key_bytes = public_key_.size();
   KEEL_ASSERT(key_pair_ &&
               EVP_PKEY_get_raw_public_key(key_pair_.get(), public_key_.data(), &key_bytes) == 1);
 }
 
-template <Packed T>
-T KeyExchange::draw_object() {
-  const struct {
-    Seed seed;
-    std::uint64_t count;
-  } input{seed_, draw_count_++};
-  const Hash hash = compute_hash(input);
-  Bytes bytes = get_object_bytes(hash);
-  T object;
-  KEEL_ASSERT(take_object(bytes, object));
-  return object;
-}
-
-std::uint32_t KeyExchange::draw_number() { return draw_object<std::uint32_t>(); }
-
-Greeting KeyExchange::make_greeting(std::uint32_t connection_id) {
-  return {.offer = offer_,
-          .nonce = draw_object<Nonce>(),
-          .public_key = public_key_,
-          .connection_id = connection_id};
+Greeting KeyExchange::make_greeting(std::uint32_t connection_id) const {
+  Greeting greeting{.offer = offer_, .public_key = public_key_, .connection_id = connection_id};
+  draw_secret_bytes(std::as_writable_bytes(std::span{greeting.nonce}));
+  return greeting;
 }
 
 std::optional<Session> KeyExchange::derive_session(Role role, const Greeting& hello,

@@ -9,9 +9,6 @@
 
 namespace keel::rpc {
 
-// It must be secret, and new for each Client and Server: equal seeds repeat keys and nonces.
-using Seed = std::array<std::uint8_t, 32>;
-
 // The highest version and level that both sides support, and their common features. A sender uses
 // the lower of this level and the cluster's, so raising the latter needs no new connection.
 struct Agreement {
@@ -40,28 +37,23 @@ struct Session {
   Agreement agreement;
 };
 
+// Fills `bytes` from the system's generator. Secrets have no seed, not even in a simulation, whose
+// course does not depend on their values: two equal seeds would repeat keys and nonces.
+void draw_secret_bytes(MutableBytes bytes);
+
 // An ephemeral X25519 key pair, which all connections of one Client or Server share. That halves
 // the cost of a handshake, and a key that only authenticates needs no forward secrecy.
 class KeyExchange {
  public:
-  KeyExchange(const Seed& seed, const Offer& offer);
-
-  const Offer& get_offer() const { return offer_; }
-  // Returns unpredictable bits.
-  std::uint32_t draw_number();
+  explicit KeyExchange(const Offer& offer);
   // Each result has a new nonce.
-  Greeting make_greeting(std::uint32_t connection_id);
+  Greeting make_greeting(std::uint32_t connection_id) const;
   // Returns nothing if the offers are incompatible or the peer's public key is invalid.
   std::optional<Session> derive_session(Role role, const Greeting& hello,
                                         const Greeting& welcome) const;
 
  private:
-  template <Packed T>
-  T draw_object();
-
-  const Seed seed_;
   const Offer offer_;
-  std::uint64_t draw_count_ = 0;
   std::unique_ptr<EVP_PKEY, void (*)(EVP_PKEY*)> key_pair_;
   PublicKey public_key_{};
 };

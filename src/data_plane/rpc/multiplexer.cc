@@ -10,8 +10,8 @@ namespace {
 
 using qos::CoreScheduler;
 
-// What a send step of the normal length may send.
-constexpr std::size_t kStepBytes = 64 << 10;
+// The bulk output of a send step of the normal length.
+constexpr std::ptrdiff_t kStepBytes = 64 << 10;
 constexpr std::size_t kSweepStepConnectionCount = 64;
 
 // The estimated CPU time of a packet in the kernel and here, for the CoreScheduler.
@@ -40,10 +40,9 @@ void Multiplexer::Port::on_readable() {
 }
 
 Multiplexer::Multiplexer(CoreScheduler& scheduler, BufferPool& buffers,
-                         std::unique_ptr<StreamPort> stream_port, const Seed& seed,
-                         const Offer& offer)
+                         std::unique_ptr<StreamPort> stream_port, const Offer& offer)
     : scheduler_(scheduler),
-      key_exchange_(seed, offer),
+      key_exchange_(offer),
       stream_port_(*stream_port),
       receiver_pools_{.buffers = buffers} {
   add_port(std::move(stream_port));
@@ -72,7 +71,9 @@ std::uint32_t Multiplexer::add_connection(Connection& connection) {
   free_indexes_.pop_back();
   connections_[index] = &connection;
   get_timers().schedule(sweep_timer_, get_time() + kSweepInterval);
-  return key_exchange_.draw_number() * static_cast<std::uint32_t>(kConnectionCountMax) + index;
+  std::uint32_t random_bits = 0;
+  draw_secret_bytes(std::as_writable_bytes(std::span{&random_bits, 1}));
+  return random_bits * static_cast<std::uint32_t>(kConnectionCountMax) + index;
 }
 
 void Multiplexer::remove_connection(std::uint32_t connection_id) {
@@ -155,11 +156,13 @@ void Multiplexer::schedule_output(Connection& connection, Urgency urgency) {
 
 Duration Multiplexer::send_packets(OutputList& list) {
   is_in_job_ = true;
-  const std::size_t bytes_max = scheduler_.get_step_scale() * kStepBytes;
+  std::ptrdiff_t bulk_budget_bytes = scheduler_.get_step_scale() * kStepBytes;
   const std::uint64_t previous_packet_count = statistics_.sent_packet_count;
   std::size_t byte_count = 0;
-  while (!list.empty() && byte_count < bytes_max)
-    byte_count += take_front(list).send_packets(bytes_max);
+  // The steps that produce prompt messages bound them. Were they to queue here, they would starve
+  // bulk.
+  while (!list.empty() && (&list == &prompt_connections_ || bulk_budget_bytes > 0))
+    byte_count += take_front(list).send_packets(bulk_budget_bytes);
   flush_ports();
   is_in_job_ = false;
   schedule_jobs();

@@ -40,7 +40,7 @@ class Multiplexer {
 
  protected:
   Multiplexer(qos::CoreScheduler& scheduler, BufferPool& buffers,
-              std::unique_ptr<StreamPort> stream_port, const Seed& seed, const Offer& offer);
+              std::unique_ptr<StreamPort> stream_port, const Offer& offer);
   virtual ~Multiplexer();
 
   TimerQueue& get_timers() const { return scheduler_.get_timers(); }
@@ -69,7 +69,7 @@ class Multiplexer {
 
   qos::CoreScheduler& scheduler_;
   Statistics statistics_;
-  KeyExchange key_exchange_;
+  const KeyExchange key_exchange_;
   StreamPort& stream_port_;
 
  private:

@@ -45,8 +45,6 @@ IMB_MGR* get_manager() {
 
 PacketKey::PacketKey(const Secret& secret) { set_secret(secret); }
 
-PacketKey::~PacketKey() = default;
-
 void PacketKey::set_secret(const Secret& secret) {
   static_assert(sizeof(gcm_key_data) <= sizeof(expanded_key_));
   IMB_AES128_GCM_PRE(get_manager(), secret.data(), new (expanded_key_.data()) gcm_key_data);
@@ -67,25 +65,25 @@ Tag PacketKey::compute_tag(Bytes packet, Role sender, std::uint64_t packet_numbe
 
 #else
 
-PacketKey::PacketKey(const Secret& secret) {
+PacketKey::PacketKey(const Secret& secret) : handle_(nullptr, gcry_mac_close) {
   [[maybe_unused]] static const char* const version = gcry_check_version(nullptr);
-  KEEL_ASSERT(gcry_mac_open(&handle_, GCRY_MAC_GMAC_AES, 0, nullptr) == 0);
+  gcry_mac_hd_t handle = nullptr;
+  KEEL_ASSERT(gcry_mac_open(&handle, GCRY_MAC_GMAC_AES, 0, nullptr) == 0);
+  handle_.reset(handle);
   set_secret(secret);
 }
 
-PacketKey::~PacketKey() { gcry_mac_close(handle_); }
-
 void PacketKey::set_secret(const Secret& secret) {
-  KEEL_ASSERT(gcry_mac_setkey(handle_, secret.data(), secret.size()) == 0);
+  KEEL_ASSERT(gcry_mac_setkey(handle_.get(), secret.data(), secret.size()) == 0);
 }
 
 Tag PacketKey::compute_tag(Bytes packet, Role sender, std::uint64_t packet_number) const {
   const PacketNonce nonce = make_nonce(sender, packet_number);
   Tag tag;
   std::size_t tag_bytes = tag.size();
-  KEEL_ASSERT(gcry_mac_setiv(handle_, nonce.data(), nonce.size()) == 0 &&
-              gcry_mac_write(handle_, packet.data(), packet.size() - sizeof(Tag)) == 0 &&
-              gcry_mac_read(handle_, tag.data(), &tag_bytes) == 0);
+  KEEL_ASSERT(gcry_mac_setiv(handle_.get(), nonce.data(), nonce.size()) == 0 &&
+              gcry_mac_write(handle_.get(), packet.data(), packet.size() - sizeof(Tag)) == 0 &&
+              gcry_mac_read(handle_.get(), tag.data(), &tag_bytes) == 0);
   return tag;
 }
 

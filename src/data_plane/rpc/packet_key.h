@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 
 #include "data_plane/rpc/packet.h"
 
@@ -18,7 +19,6 @@ class PacketKey {
   explicit PacketKey(const Secret& secret = {});
   PacketKey(const PacketKey&) = delete;
   PacketKey& operator=(const PacketKey&) = delete;
-  ~PacketKey();
 
   void set_secret(const Secret& secret);
 
@@ -32,7 +32,7 @@ class PacketKey {
 #ifdef __x86_64__
   alignas(64) std::array<std::byte, 1024> expanded_key_;  // A gcm_key_data of ipsec-mb.
 #else
-  gcry_mac_handle* handle_ = nullptr;
+  std::unique_ptr<gcry_mac_handle, void (*)(gcry_mac_handle*)> handle_;
 #endif
 };
 

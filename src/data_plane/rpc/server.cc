@@ -114,7 +114,7 @@ Server::Server(qos::CoreScheduler& scheduler, BufferPool& buffers,
                const Options& options, HandlerFactory create_handler)
     : Multiplexer(scheduler, buffers,
                   std::make_unique<StreamPort>(scheduler.get_timers(), std::move(listener)),
-                  options.seed, options.offer),
+                  options.offer),
       options_(options),
       create_handler_(std::move(create_handler)) {
   if (port) add_port(std::move(port));
@@ -125,6 +125,15 @@ Server::~Server() {
     if (connection != nullptr) static_cast<ServerConnection*>(connection)->close();
   }
   destroy_closed_connections();
+}
+
+void Server::set_status(std::uint16_t status) {
+  if ((status & ~std::exchange(status_, status)) == 0) return;
+  for (Connection* const entry : get_connections()) {
+    auto* const connection = static_cast<ServerConnection*>(entry);
+    if (connection != nullptr && get_time() < connection->receive_time_ + kSweepInterval)
+      connection->request_ack();
+  }
 }
 
 void Server::on_packet(const PacketHeader& header, Bytes packet, const Path& source) {

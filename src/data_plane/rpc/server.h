@@ -69,7 +69,6 @@ class ServerConnection final : public Connection {
 class Server final : public Multiplexer {
  public:
   struct Options {
-    Seed seed{};
     Offer offer;
     // The limit of partial requests, of those that wait for a predecessor, and of unacknowledged
     // replies. Credits shrink as it is approached, and above it the largest user is disconnected.
@@ -87,9 +86,9 @@ class Server final : public Multiplexer {
   // Tells all clients that their connections have ended.
   ~Server() override;
 
-  // Every packet carries `status`, so a client whose requests all wait hears it with its next
-  // probe.
-  void set_status(std::uint16_t status) { status_ = status; }
+  // Every packet carries `status`. A bit that becomes set is sent at once to all active clients,
+  // because their requests may all be waiting.
+  void set_status(std::uint16_t status);
   std::uint64_t get_held_bytes() const { return held_bytes_; }
 
  private:

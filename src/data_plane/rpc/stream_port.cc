@@ -107,11 +107,11 @@ MutableBytes StreamPort::start_packet(const Endpoint& destination, std::size_t b
 }
 
 void StreamPort::queue_packet(std::size_t byte_count) {
-  const auto entry = streams_.find(destination_);
-  if (entry == streams_.end() && network_ == nullptr) return;
-  Stream& stream = entry != streams_.end()
-                       ? entry->second
-                       : add_stream(destination_, network_->connect(destination_));
+  if (!streams_.contains(destination_)) {
+    if (network_ == nullptr) return;
+    add_stream(destination_, network_->connect(destination_));
+  }
+  Stream& stream = streams_.at(destination_);
   if (stream.output.size() >= kStreamOutputBytesMax ||
       (output_bytes_ >= kOutputBytesMax && stream.is_socket_full)) {
     return;

@@ -102,6 +102,18 @@ TEST_P(CongestionTest, JitterFarAboveTheTargetDoesNotStarveBulk) {
   world.network.set_packet_filter(nullptr);
 }
 
+TEST_P(CongestionTest, ClientThatPollsRarelyDoesNotTakeThatForAQueue) {
+  connect();
+  caller.set_closed_loop(GetParam(), 4);
+  for (int index = 0; index < 200; ++index) {
+    core.process.set_paused(false);
+    world.loop.run_for(20us);
+    core.process.set_paused(true);
+    world.loop.run_for(3ms);
+  }
+  EXPECT_GE(caller.latencies.size(), 200);
+}
+
 TEST_P(CongestionTest, ShallowBufferLosesFewPackets) {
   set_network(1500);
   world.network.set_host_link(

@@ -154,9 +154,10 @@ TEST_F(DeliveryTest, StatusReachesAWaitingClientAtOnceAndItsEndAnIdleOne) {
   connect();
   std::vector<std::uint16_t> statuses;
   caller.on_event = [&] { statuses.push_back(caller.connection.get_server_status()); };
+  caller.post_calls({.urgency = Urgency::kBulk, .service_time = 1s});
+  world.loop.run_for(400ms);
   echo.server->set_status(5);
-  caller.post_calls({.urgency = Urgency::kBulk, .service_time = 1ms});
-  world.loop.run_for(500us);
+  world.loop.run_for(100us);
   EXPECT_THAT(statuses, testing::ElementsAre(5));
   ASSERT_TRUE(caller.wait_until_answered());
   echo.server->set_status(0);
@@ -184,6 +185,27 @@ TEST_F(DeliveryTest, LossOf3PerMilleKeepsP99WithinABudgetOf1Ms) {
   EXPECT_GE(get_client_statistics().lost_packet_count, 10);
   EXPECT_LE(to_microseconds(caller.get_latency(0.99)), 350);
   EXPECT_LE(to_microseconds(caller.get_latency(0.999)), 1000);
+}
+
+TEST_F(DeliveryTest, PathThatReordersAllPacketsRepeatsFew) {
+  options.latency = {.minimum = 20us, .maximum = 100us, .outlier_probability = 0};
+  set_network(1500);
+  connect();
+  caller.start_open_loop(kRead, 100us, 1000);
+  caller.start_open_loop(kBulkWrite, 1ms, 100);
+  ASSERT_TRUE(caller.wait_until_answered());
+  for (const Statistics& statistics : {get_client_statistics(), get_server_statistics()})
+    EXPECT_LE(statistics.lost_packet_count, statistics.sent_packet_count / 50);
+}
+
+TEST_F(DeliveryTest, EndlessPromptBacklogDoesNotStarveBulk) {
+  connect();
+  caller.set_closed_loop({.request_block_count = 1}, 500);
+  world.loop.run_for(1ms);
+  caller.post_calls({.urgency = Urgency::kBulk, .extra_head_bytes = 10'000});
+  const std::size_t bulk_id = world.execution_counts.size();
+  world.loop.run_for(1ms);
+  EXPECT_EQ(world.execution_counts.at(bulk_id), 1);
 }
 
 TEST_F(DeliveryTest, HeavyLossReorderingAndDuplicationOnlyDelay) {

@@ -56,7 +56,7 @@ TEST(PacketKeyTest, TagIsTheStandardGmac) {
 }
 
 TEST(KeyExchangeTest, RefusesAPublicKeyOfLowOrder) {
-  KeyExchange exchange{Seed{1}, {}};
+  const KeyExchange exchange{Offer{}};
   EXPECT_FALSE(exchange.derive_session(Role::kServer, Greeting{}, exchange.make_greeting(1)));
 }
 

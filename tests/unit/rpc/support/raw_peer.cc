@@ -17,7 +17,7 @@ std::vector<std::byte> make_packet(PacketHeader header, Bytes body, std::size_t 
 RawPeer::RawPeer(TestWorld& world, HostId host, Role role, const Offer& offer)
     : core_(world, host),
       role_(role),
-      key_exchange_(world.draw_seed(), offer),
+      key_exchange_(offer),
       port_(core_.interface.open_packet_port(
           {.port = role == Role::kServer ? EchoServer::kPort : std::uint16_t{0}},
           io::Fragmentation::kForbidden)) {

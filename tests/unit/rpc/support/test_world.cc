@@ -48,12 +48,6 @@ simulation::NetworkOptions TestWorld::get_default_options() {
           .buffer_bytes = 4 << 20};
 }
 
-Seed TestWorld::draw_seed() {
-  Seed seed;
-  random.fill_bytes(std::as_writable_bytes(std::span{seed}));
-  return seed;
-}
-
 void TestWorld::check_condition(bool holds, std::string_view promise, std::uint64_t call_id) {
   if (holds) return;
   violations.push_back(
@@ -129,7 +123,6 @@ void EchoServer::crash() {
 }
 
 void EchoServer::start() {
-  options_.seed = world.draw_seed();
   server.emplace(scheduler, buffers, interface.listen(kPort), options_,
                  [this](ServerConnection& connection) {
                    return std::make_unique<Handler>(*this, connection);
@@ -139,7 +132,7 @@ void EchoServer::start() {
 ClientCore::ClientCore(TestWorld& test_world, HostId host, const Offer& offer,
                        const simulation::ProcessClock& clock)
     : TestCore(test_world, host, clock),
-      client(scheduler, buffers, *this, {.seed = world.draw_seed(), .offer = offer}) {}
+      client(scheduler, buffers, *this, {.random_seed = world.random.draw(), .offer = offer}) {}
 
 Caller::Caller(ClientCore& client_core, const Endpoint& server)
     : core(client_core), connection(core.client, server, *this) {}

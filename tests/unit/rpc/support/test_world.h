@@ -45,7 +45,6 @@ struct TestWorld {
                      const simulation::NetworkOptions& options = get_default_options())
       : loop(seed), network(loop, seed, options), random(seed) {}
 
-  Seed draw_seed();
   void check_condition(bool holds, std::string_view promise, std::uint64_t call_id);
 
   simulation::EventLoop loop;
@@ -84,7 +83,7 @@ class EchoServer : public TestCore {
  private:
   class Handler;
 
-  Server::Options options_;
+  const Server::Options options_;
 };
 
 struct ClientCore : TestCore, private io::Network {
