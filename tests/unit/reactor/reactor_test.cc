@@ -39,6 +39,34 @@ class BlockingReactorTest : public testing::Test {
   TestPoller poller;
 };
 
+TEST(EpollTest, LoopThatPollsMemoryAsksForOtherEventsAtAnInterval) {
+  Epoll epoll;
+  const FileDescriptor ring{eventfd(0, EFD_CLOEXEC)};
+  const FileDescriptor socket{eventfd(0, EFD_CLOEXEC)};
+  std::string events;
+  bool has_ring_input = false;
+  Watch ring_watch{epoll, ring.get(), [&](std::uint32_t) { events += "ring "; }};
+  Watch socket_watch{epoll, socket.get(), [&](std::uint32_t) { events += "socket "; }};
+  ASSERT_TRUE(ring_watch.poll_directly([&] { return has_ring_input; }));
+  ASSERT_TRUE(socket_watch.set_events(EPOLLIN));
+  const auto collect_events = [&](Duration time, Duration timeout = {}) {
+    epoll.wait(timeout, TimePoint{time});
+    epoll.dispatch();
+    return std::exchange(events, {});
+  };
+
+  EXPECT_EQ(collect_events(1s), "");
+  has_ring_input = true;
+  eventfd_write(socket.get(), 1);
+  EXPECT_EQ(collect_events(1s), "ring ");
+  has_ring_input = false;
+  EXPECT_EQ(collect_events(1s, 1h), "socket ") << "a loop that blocks must ask at once";
+  has_ring_input = true;
+  EXPECT_EQ(collect_events(1s + Epoll::kDescriptorPollInterval), "ring socket ");
+  EXPECT_EQ(collect_events(1s + Epoll::kDescriptorPollInterval), "ring socket ")
+      << "after an event, the next iteration must ask again";
+}
+
 TEST_F(BlockingReactorTest, BlocksUntilTheDeadlineOfAPoller) {
   poller.deadline = BootClock::now() + 300us;
   reactor.run_once(Duration::max());
