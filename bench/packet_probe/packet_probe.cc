@@ -172,6 +172,7 @@ nlohmann::json measure_rate(const node::NodeConfig& config, const std::vector<un
                              .open_packet_port(kAnyIpv4Endpoint, io::Fragmentation::kForbidden)
                              ->get_packet_bytes_max(shard.endpoint);
 
+  Duration busy_time{};
   std::promise<void> is_listening;
   std::vector<std::jthread> threads;
   threads.push_back(reactor::start_thread("server", shard.cpu, [&] {
@@ -182,7 +183,11 @@ nlohmann::json measure_rate(const node::NodeConfig& config, const std::vector<un
     KEEL_ASSERT(port != nullptr);
     const Server server{*port, run, *media};
     is_listening.set_value();
-    while (BootClock::now() < run.end_time) reactor.run_once(0s);
+    for (TimePoint now = BootClock::now(); now < run.end_time;) {
+      const bool has_worked = reactor.run_once(0s);
+      const TimePoint iteration_start = std::exchange(now, BootClock::now());
+      if (has_worked && iteration_start >= run.start_time) busy_time += now - iteration_start;
+    }
   }));
   is_listening.get_future().wait();
   for (const unsigned cpu : cpus) {
@@ -192,7 +197,9 @@ nlohmann::json measure_rate(const node::NodeConfig& config, const std::vector<un
     }));
   }
   threads.clear();
-  return {{"iops", static_cast<double>(run.reply_count) / kMessagesPerRequest / (duration / 1.0s)},
+  const double request_count = static_cast<double>(run.reply_count) / kMessagesPerRequest;
+  return {{"iops", request_count / (duration / 1.0s)},
+          {"server_us", busy_time / 1.0us / request_count},  // Valid without saturation too.
           {"lost_count", run.lost_count.load()}};
 }
 

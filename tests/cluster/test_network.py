@@ -26,6 +26,9 @@ own_client = true
 name = "steady"
 duration = "1s"
 """
+RESTART_FAULTS = """
+fault = [{ at = "100ms", action = "kill", node = 1 }, { at = "300ms", action = "start", node = 1 }]
+"""
 
 
 def list_namespaces(cluster_id):
@@ -103,6 +106,17 @@ def test_requests_bypass_the_kernel_only_with_xdp(start_cluster, tmp_path):
     datagram_count = count_kernel_datagrams(cluster)
     cluster.run_keel("bench", scenario_path, "--directory", cluster.directory)
     assert count_kernel_datagrams(cluster) - datagram_count > 2 * xdp_datagram_count
+
+
+@pytest.mark.parametrize("interface", ["native", "nbd", "vhost"])
+def test_bench_verifies_its_blocks_while_it_restarts_a_node(start_cluster, tmp_path, interface):
+    scenario_path = tmp_path / "scenario.toml"
+    scenario_path.write_text(SCENARIO + RESTART_FAULTS)
+    cluster = start_cluster(network="xdp")
+    process_id = cluster.get_processes()["node-1"]["pid"]
+    cluster.run_keel("bench", scenario_path, "--directory", cluster.directory,
+                     f"--interface={interface}")
+    assert cluster.get_processes()["node-1"]["pid"] not in (None, process_id)
 
 
 def test_cluster_moves_between_loopback_and_xdp(start_cluster):

@@ -25,7 +25,7 @@ std::filesystem::path require_cluster_directory(const RunOptions& options) {
 // A shard listens only once it serves.
 void wait_until_serving(const dev::ProcessStatus& node) {
   const TimePoint deadline = BootClock::now() + kServeTimeout;
-  while (!absl::c_all_of(node.ports, dev::is_port_accepting)) {
+  while (!absl::c_all_of(node.endpoints, dev::is_accepting)) {
     if (BootClock::now() > deadline) {
       throw Error(StatusCode::kUnavailable,
                   fmt::format("{} does not serve {} after its start; see {}", node.name,

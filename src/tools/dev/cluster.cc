@@ -115,6 +115,7 @@ std::vector<ProcessStatus> Cluster::list_processes() const {
                          .cpus = service.cpus,
                          .polling_cpus = service.polling_cpus,
                          .ports = service.ports,
+                         .endpoints = service.list_endpoints(),
                          .metrics_port = service.metrics_port,
                          .log_file = service.get_log_file()};
     if (const auto process = Process::find(service.get_pid_file())) {

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/base/endpoint.h"
 #include "tools/dev/process.h"
 #include "tools/dev/settings.h"
 
@@ -23,6 +24,7 @@ struct ProcessStatus {
   std::vector<unsigned> cpus;          // The CPUs that the process may run on.
   std::vector<unsigned> polling_cpus;  // The subset of `cpus` that the process busy-polls.
   std::vector<std::uint16_t> ports;
+  std::vector<Endpoint> endpoints;  // One for each of `ports`.
   std::optional<std::uint16_t> metrics_port;
   std::filesystem::path log_file;
 };

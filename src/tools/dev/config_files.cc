@@ -87,16 +87,14 @@ std::string format_node_config(const Layout& layout, const Service& node) {
   const std::filesystem::path store_directory = layout.settings.media == "ram"
                                                     ? layout.get_ram_directory() / node.name
                                                     : node.get_store_directory().filename();
+  const std::vector<Endpoint> endpoints = node.list_endpoints();
   toml::array shards;
   for (std::size_t index = 0; index < node.ports.size(); ++index) {
     toml::table shard{{"path", (store_directory / fmt::format("shard-{}.store", index)).string()},
-                      {"listen", format_listen_address(node.ports[index])}};
+                      {"listen", to_string(endpoints[index])}};
     if (!node.polling_cpus.empty()) shard.insert("cpu", node.polling_cpus[index]);
-    if (!node.links.empty()) {
-      const ShardLink& link = node.links[index];
-      shard.insert_or_assign("listen", fmt::format("{}:{}", link.address, node.ports[index]));
-      shard.insert("network_namespace", link.get_namespace_path().string());
-    }
+    if (!node.links.empty())
+      shard.insert("network_namespace", node.links[index].get_namespace_path().string());
     shards.push_back(std::move(shard));
   }
   return format_toml(

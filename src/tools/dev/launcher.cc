@@ -86,7 +86,7 @@ class Launcher {
 
   void wait_for_ports(const std::vector<Service>& services) {
     for (const Service& service : services) {
-      wait_until(service, [&] { return is_port_accepting(service.ports.front()); });
+      wait_until(service, [&] { return is_accepting(service.list_endpoints().front()); });
     }
   }
 

@@ -13,6 +13,15 @@
 
 namespace keel::dev {
 
+std::vector<Endpoint> Service::list_endpoints() const {
+  std::vector<Endpoint> endpoints;
+  for (std::size_t index = 0; index < ports.size(); ++index) {
+    endpoints.push_back(parse_endpoint(
+        fmt::format("{}:{}", links.empty() ? "127.0.0.1" : links[index].address, ports[index])));
+  }
+  return endpoints;
+}
+
 Layout::Layout(std::filesystem::path absolute_directory, Settings cluster_settings)
     : directory(std::move(absolute_directory)), settings(std::move(cluster_settings)) {
   CpuDemand demand{.shard_count = settings.node_count * settings.cores_per_node,

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/base/endpoint.h"
 #include "tools/dev/settings.h"
 
 namespace keel::dev {
@@ -40,6 +41,8 @@ struct Service {
   std::vector<unsigned> polling_cpus;  // A subset of `cpus`. Empty if it blocks when idle.
   std::vector<ShardLink> links{};      // With a virtual network, one for each shard of a node.
 
+  // Returns the address and port of each of `ports`.
+  std::vector<Endpoint> list_endpoints() const;
   std::filesystem::path get_config_file() const {
     return directory / (role == Role::kEtcd ? "config.json" : "config.toml");
   }

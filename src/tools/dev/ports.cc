@@ -8,6 +8,7 @@
 #include <random>
 
 #include "common/base/geometry.h"
+#include "common/reactor/socket_address.h"
 #include "common/reactor/socket_setup.h"
 #include "keel/status.h"
 
@@ -71,12 +72,11 @@ std::uint16_t get_reserved_port(std::uint16_t base_port, unsigned port_index) {
 
 bool is_port_free(std::uint16_t port) { return try_listen(port).is_valid(); }
 
-bool is_port_accepting(std::uint16_t port) {
-  const reactor::FileDescriptor connection{socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)};
-  const sockaddr_in address{
-      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  return connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) ==
-         0;
+bool is_accepting(const Endpoint& endpoint) {
+  const reactor::IpSocketAddress address = reactor::make_address(endpoint);
+  const reactor::FileDescriptor connection{
+      socket(address.generic.sa_family, SOCK_STREAM | SOCK_CLOEXEC, 0)};
+  return connect(connection.get(), &address.generic, sizeof address) == 0;
 }
 
 }  // namespace keel::dev

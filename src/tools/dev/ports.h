@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "common/base/endpoint.h"
 #include "common/reactor/file_descriptor.h"
 
 namespace keel::dev {
@@ -33,6 +34,6 @@ class PortReservation {
 std::uint16_t get_reserved_port(std::uint16_t base_port, unsigned port_index);
 
 bool is_port_free(std::uint16_t port);
-bool is_port_accepting(std::uint16_t port);
+bool is_accepting(const Endpoint& endpoint);
 
 }  // namespace keel::dev
