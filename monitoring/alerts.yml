@@ -12,6 +12,13 @@ groups:
         annotations:
           summary: "{{ $value }} stripes lack a current member"
 
+      - alert: KeelStripesUnconfirmed
+        expr: max(last_over_time(keel_cluster_unconfirmed_stripes[1m])) > 0
+        for: 15m
+        labels: {severity: warning, promise: P1}
+        annotations:
+          summary: "{{ $value }} stripes have a restarted member that no holder has checked"
+
       - alert: KeelCorruptBlocks
         expr: keel_shard_corrupt_members > 0 or increase(keel_shard_repaired_blocks_total[1h]) > 0
           or increase(keel_shard_corrupt_pages_total[1h]) > 0

@@ -16,6 +16,18 @@ tests:
           - exp_labels: {severity: warning, promise: P1}
             exp_annotations: {summary: 3 stripes lack a current member}
 
+  - interval: 1m
+    input_series:
+      - series: keel_cluster_unconfirmed_stripes
+        values: 9x5 0x5 2x20
+    alert_rule_test:
+      - {alertname: KeelStripesUnconfirmed, eval_time: 20m}
+      - alertname: KeelStripesUnconfirmed
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, promise: P1}
+            exp_annotations: {summary: 2 stripes have a restarted member that no holder has checked}
+
   # Neither the maintenance of other stripes nor a change of leader delays the alert.
   - interval: 1m
     input_series:

@@ -18,6 +18,23 @@ def stop_process(cluster, name):
     wait_until(lambda: not cluster.get_processes()[name]["pid"], f"{name} has exited")
 
 
+def test_maintenance_after_a_restart_does_not_stall_the_volume_of_a_dead_host(start_cluster):
+    cluster = start_cluster(media="ram")
+    cluster.reconfigure_process("controller-0", 'holder_timeout = "4s"')
+    cluster.wait_until_healthy()
+    disk = create_filled_volume(cluster, "4MiB")
+    _, replica, witness = cluster.get_stripe_nodes("data")
+    cluster.run_dev("kill", "agent")
+    cluster.run_dev("kill", witness)
+    cluster.run_dev("start", witness)
+
+    cluster.maintain_node(replica)
+    cluster.run_dev("kill", replica)
+    cluster.run_dev("start", "agent")
+    disk.connect(cluster.attach_volume("data"))
+    disk.verify_volume()
+
+
 def test_node_in_maintenance_gets_no_io_and_is_not_rebuilt(start_cluster):
     cluster = start_cluster(media="ram", repair_delay=3)
     disk = create_filled_volume(cluster, "32MiB")

@@ -84,7 +84,7 @@ def call_lease_operations(call):
         "volume_id": lease["volume_id"], "lease_epoch": lease["lease_epoch"], "report_number": 1,
         "is_releasable": False, "is_exclusive": False,
         "stripes": [{"is_clean": True, "is_available": True, "lost_member_ids": [],
-                     "excluded_slots": 4,
+                     "excluded_slots": 4, "confirmed_generations": [0] * 5,
                      "snapshot": {"snapshot_id": 0, "previous_snapshot_id": 0, "sequence": "0" * 16,
                                   "allocated_block_count": 0, "added_block_count": 0}}]}
     update, = call("report_leases", [{"report": report, "grants_revision": 0}])

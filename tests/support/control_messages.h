@@ -21,12 +21,19 @@ inline api::Heartbeat make_heartbeat(unsigned node_index) {
                       .capacity_bytes = 1024 * kGiB}}};
 }
 
-// Returns a report in which every stripe is clean.
+// Returns a report in which every stripe is clean, and confirmed in the generations of `lease`.
 inline wire::LeaseReport make_clean_report(const wire::Lease& lease, std::uint64_t report_number) {
-  return {.volume_id = lease.volume_id,
-          .lease_epoch = lease.lease_epoch,
-          .report_number = report_number,
-          .stripes = {lease.stripes.size(), {.is_clean = true, .is_available = true}}};
+  wire::LeaseReport report{.volume_id = lease.volume_id,
+                           .lease_epoch = lease.lease_epoch,
+                           .report_number = report_number};
+  for (const wire::StripeGrant& grant : lease.stripes) {
+    report.stripes.push_back({.is_clean = true,
+                              .is_available = true,
+                              .excluded_slots = grant.capability.get_layout().get_witnesses()});
+    std::copy_n(grant.first_generations.begin(), kMemberCountMax,
+                report.stripes.back().confirmed_generations.begin());
+  }
+  return report;
 }
 
 }  // namespace keel::test

@@ -78,7 +78,7 @@ KEEL_JSON_FIELDS(wire::Lease, volume_id, lease_epoch, size_bytes, volume_key, is
 KEEL_JSON_FIELDS(LeaseDigest, digest);
 KEEL_JSON_FIELDS(wire::StripeReport, is_clean, is_available, lost_member_ids,
                  swap_membership_version, excluded_slots, snapshot, member_progress, awaited_member,
-                 full_member_id, is_isolated, needs_replica_renewal);
+                 full_member_id, is_isolated, needs_replica_renewal, confirmed_generations);
 KEEL_JSON_FIELDS(wire::Suspension, holder, is_standby, has_requests);
 KEEL_JSON_FIELDS(wire::LeaseReport, volume_id, lease_epoch, report_number, is_releasable, stripes,
                  attach_epoch, is_exclusive, suspension, io_totals);

@@ -109,7 +109,7 @@ struct Allocation {
 // The values are ordered from the best to the worst. A volume has the health of its worst stripe.
 enum class Health : std::uint8_t {
   kClean,
-  // A member's node has just restarted, and the holder has not reported since.
+  // A member has restarted, and no holder has checked it since. A takeover may need all members.
   kUnconfirmed,
   // A member is stale, corrupt, unreachable or being replaced.
   kDegraded,

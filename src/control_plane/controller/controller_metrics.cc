@@ -38,6 +38,9 @@ void add_health_metrics(MetricSet& metrics, const api::ClusterStatus& status) {
   metrics.add_gauge("keel_cluster_attached_volumes", "Volumes that a client holds.",
                     status.attached_volume_count);
   metrics.add_gauge("keel_cluster_stripes", "All stripes.", status.stripe_count);
+  metrics.add_gauge("keel_cluster_unconfirmed_stripes",
+                    "Stripes with a restarted member that no holder has checked.",
+                    status.unconfirmed_stripe_count);
   metrics.add_gauge("keel_cluster_degraded_stripes", "Stripes that lack a current member.",
                     status.degraded_stripe_count);
   metrics.add_gauge("keel_cluster_unavailable_stripes", "Stripes that cannot serve I/O.",

@@ -160,7 +160,7 @@ void Holder::update_grant(const wire::StripeGrant& grant) {
   const bool must_change_quorum =
       grant.avoided_slot && group_.get_quorum().contains(*grant.avoided_slot);
   const bool has_restarted_member = grant.first_generations != current.first_generations;
-  for (const std::uint32_t slot : group_.get_layout().get_witnesses()) {
+  for (const std::uint32_t slot : group_.get_link_slots()) {
     if (grant.first_generations[slot] != current.first_generations[slot])
       group_.get_link(slot).is_confirmed = false;
   }
@@ -438,7 +438,7 @@ void Holder::enter_accepted_view() {
 
 void Holder::check_idle() {
   const TimePoint idle_time = activity_time_ + kIdleTimeout;
-  const SlotSet witness_slots = group_.get_layout().get_witnesses();
+  const SlotSet member_slots = group_.get_layout().get_members();
   const bool is_idle =
       is_serving() && !bypass_.is_active() && reads_.is_idle() && writes_.is_idle();
   if (is_flush_requested_) {
@@ -450,8 +450,8 @@ void Holder::check_idle() {
     group_.schedule_step(idle_time);
   } else if (!is_idle || !report_.is_clean || repair_.is_running() ||
              group_.get_grant().capability.has_candidate() ||
-             group_.filter_slots(witness_slots, &MemberLink::is_confirmed) != witness_slots) {
-    // An unreachable replica degrades the stripe, but a restarted witness only lacks its renewal.
+             group_.filter_slots(member_slots, &MemberLink::is_confirmed) != member_slots) {
+    // A restarted member may lack only its renewal, which does not degrade the stripe.
     group_.schedule_step(group_.get_time() + kIdleTimeout);
   } else if (flush_members()) {
     group_.disconnect();
@@ -504,7 +504,10 @@ void Holder::update_report() {
   for (const std::uint32_t slot : group_.get_link_slots()) {
     const MemberLink& link = group_.get_link(slot);
     if (link.is_lost) report.lost_member_ids.push_back(link.member_id);
-    if (slot != kCandidateSlot) report.is_clean &= !link.is_lost && !link.has_corrupt_blocks;
+    if (slot == kCandidateSlot) continue;
+    report.is_clean &= !link.is_lost && !link.has_corrupt_blocks;
+    if (link.is_confirmed && !link.is_lost)
+      report.confirmed_generations[slot] = group_.get_grant().first_generations[slot];
   }
   if (report.is_clean) report_delay_end_.reset();
   if (report_delay_end_ && group_.get_time() < *report_delay_end_)

@@ -141,6 +141,9 @@ struct StripeReport {
   // An excluded replica may not know that its tail is settled through delta_base. Only a holder
   // that has stopped, or whose stripe has a member in maintenance, reports that.
   std::optional<bool> needs_replica_renewal{};
+  // By slot: the grant's first_generation if the member has been confirmed since, and otherwise
+  // zero.
+  std::array<std::uint64_t, kMemberCountMax> confirmed_generations{};
 
   bool operator==(const StripeReport&) const = default;
 };

@@ -72,6 +72,19 @@ TEST_F(RestartedMemberTest, TakeoverWaitsForTheIntactReplica) {
   EXPECT_EQ(read(second, kX), x2);
 }
 
+TEST_F(RestartedMemberTest, HealthyVolumeOfADeadHolderSurvivesAMaintenance) {
+  const auto is_healthy = [&] {
+    return get_cluster_status(cluster_.get_control_plane().get_logic_context()).is_healthy;
+  };
+  h1_.crash(CrashKind::kPowerLoss);
+  restart(w_);
+  wait_until([&] { return !is_healthy(); });
+  cluster_.run_for(2s);
+  wait_until(is_healthy);
+  cluster_.set_node_state(b_, api::NodeState::kMaintenance);
+  expect_prompt_takeover_without(b_);
+}
+
 TEST_F(RestartedMemberTest, StatusNamesTheNodeThatOnlyTheHolderCannotReach) {
   h1_.crash(CrashKind::kPowerLoss);
   restart(a_);

@@ -88,10 +88,7 @@ TEST_F(LeasesTest, DigestChangesOnlyWhenItsHolderMustReport) {
   EXPECT_TRUE(has_changed());
   send_report(make_clean_report(lease, 1));
 
-  NodeRecord node =
-      state.get_node(state.get_store(get_stripe().members[0].store_id).node_name).record;
-  node.start_revision = kCommitRevision;
-  commit_transaction({state.make_write(node)});
+  restart_node(get_node_index(get_stripe().members[0].store_id));
   EXPECT_TRUE(has_changed()) << "a restarted node needs another confirmation";
 
   force_attach();

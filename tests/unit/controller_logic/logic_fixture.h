@@ -55,6 +55,10 @@ class LogicTest : public testing::Test {
     return attach_volume({.volume_name = name, .holder = "host"});
   }
   api::LeaseUpdate send_report(const wire::LeaseReport& report, Revision grants_revision = {});
+  // Returns the volume's lease with its current grants.
+  wire::Lease get_lease(const std::string& name = "a") {
+    return build_lease(get_context(), state.get_volume(name));
+  }
   void detach_volume(const wire::LeaseReport& report);
 
   api::ClusterStatus get_status() { return get_cluster_status(get_context()); }

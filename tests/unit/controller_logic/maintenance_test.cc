@@ -21,7 +21,8 @@ class MaintenanceTest : public PlannerTest {
   }
   void report_quorum(const wire::Lease& lease, std::uint32_t excluded_slot) {
     wire::LeaseReport report = make_clean_report(lease, ++report_number);
-    report.stripes[0] = {.is_available = true, .excluded_slots = {excluded_slot}};
+    report.stripes[0].is_clean = false;
+    report.stripes[0].excluded_slots = {excluded_slot};
     send_report(report);
   }
 };
@@ -52,14 +53,14 @@ TEST_F(MaintenanceTest, SilentHolderDelaysTheStopOnlyUntilItsTimeout) {
 }
 
 TEST_F(MaintenanceTest, IsRefusedUnlessTwoOtherMembersAreCurrent) {
-  const wire::Lease lease = attach_volume();
+  attach_volume();
   const std::size_t node_index = get_slot_node(0);
   silent_nodes = {get_slot_node(2)};
   advance_time(policy.node_timeout);
   EXPECT_ERROR(set_node_state(node_index, kMaintenance), kConflict, "is down or lost");
   restart_node(get_slot_node(2));
-  EXPECT_ERROR(set_node_state(node_index, kMaintenance), kConflict, "has just restarted");
-  report_quorum(lease, 1);
+  EXPECT_ERROR(set_node_state(node_index, kMaintenance), kConflict, "has restarted");
+  report_quorum(get_lease(), 1);
   EXPECT_ERROR(set_node_state(node_index, kMaintenance), kConflict, "not yet current");
   set_node_state(get_slot_node(1), kMaintenance);
   EXPECT_ERROR(set_node_state(node_index, kMaintenance), kConflict, "is in maintenance");

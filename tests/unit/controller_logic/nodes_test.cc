@@ -364,13 +364,16 @@ TEST_F(NodesTest, RemovedNodeThatRestartsWithBlankDisksFormatsThem) {
   EXPECT_TRUE(send_heartbeat(3).may_format_blank);
 }
 
-TEST_F(NodesTest, HealthNeedsAReportThatIsNewerThanARestart) {
+TEST_F(NodesTest, HealthNeedsAConfirmationThatIsNewerThanARestart) {
   const wire::LeaseReport report = make_clean_report(attach_volume(), 1);
   send_report(report);
   EXPECT_TRUE(get_status().is_healthy);
   restart_node(0);
   EXPECT_THAT(get_status().problems, testing::ElementsAre("volume \"a\" is unconfirmed"));
   send_report(report);
+  advance_time(2 * policy.holder_timeout);
+  EXPECT_EQ(get_status().unconfirmed_stripe_count, 1);
+  send_report(make_clean_report(get_lease(), 2));
   EXPECT_TRUE(get_status().is_healthy);
 }
 

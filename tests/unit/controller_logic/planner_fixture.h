@@ -30,7 +30,11 @@ class PlannerTest : public LogicTest {
             grant.membership_version;
     const Revision grants_revision = api::get_grants_revision(lease.stripes);
     send_report(report, grants_revision);
-    send_report(make_clean_report(lease, ++report_number), grants_revision);
+    const VolumeRecord* volume = state.find_volume(lease.volume_id);
+    const bool is_held = volume != nullptr && volume->lease.epoch == lease.lease_epoch;
+    send_report(
+        make_clean_report(is_held ? build_lease(get_context(), *volume) : lease, ++report_number),
+        grants_revision);
   }
 
   void repair_until(const std::function<bool()>& is_done) {

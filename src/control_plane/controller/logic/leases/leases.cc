@@ -137,6 +137,7 @@ void swap_candidate(const ClusterState& state, StripeRecord& stripe) {
       state.get_store(candidate->member.store_id).is_current) {
     const Member replaced =
         std::exchange(stripe.members[candidate->replaced_slot], candidate->member);
+    stripe.confirmed_generations[candidate->replaced_slot] = 0;
     stripe.replaced_member.reset();
     if (!replaced.is_lost)
       stripe.replaced_member = {{replaced.member_id, replaced.store_id}, candidate->replaced_slot};
@@ -155,6 +156,11 @@ void apply_stripe_report(const ClusterState& state, const wire::StripeReport& re
   // A holder that is waiting for the answer to a swap describes the previous membership.
   stripe.is_clean = report.is_clean && !report.swap_membership_version &&
                     absl::c_none_of(stripe.members, std::mem_fn(&Member::is_lost));
+  for (std::uint32_t slot = 0; !report.swap_membership_version && slot < stripe.members.size();
+       ++slot) {
+    stripe.confirmed_generations[slot] =
+        std::max(stripe.confirmed_generations[slot], report.confirmed_generations[slot]);
+  }
   stripe.is_available = report.is_available;
   stripe.full_member_id = report.full_member_id;
   stripe.is_isolated = report.is_isolated.value_or(false);
@@ -210,11 +216,6 @@ void describe_ended_lease(const Context& context, const VolumeRecord& volume,
   } else {
     update.is_suspended = !report.suspension;
   }
-}
-
-bool needs_confirmation(const ClusterState& state, const VolumeRecord& volume) {
-  return volume.lease.is_report_requested ||
-         state.get_unconfirmed_volume_ids().contains(volume.volume_id);
 }
 
 }  // namespace
@@ -306,7 +307,7 @@ Transaction plan_reports(const Context& context, std::span<const api::HolderRepo
     if (is_new && report.stripes.empty()) continue;
     const std::optional<Revision> update_revision = current->lease.unconfirmed_update_revision;
     const bool confirms_update = update_revision && grants_revision >= *update_revision;
-    if (!is_new && !confirms_update && !needs_confirmation(state, *current)) continue;
+    if (!is_new && !confirms_update && !current->lease.is_report_requested) continue;
     if (!written_volume_ids.insert(report.volume_id).second) continue;
 
     VolumeRecord volume = *current;
@@ -369,7 +370,7 @@ api::LeaseDigest compute_lease_digest(const ClusterState& state, const std::stri
     for (const StripeRecord& stripe : volume.stripes)
       grants_revision = std::max(grants_revision, get_issued_revision(state, stripe));
     digest = absl::HashOf(digest, volume_id, grants_revision, volume.lease.confirmed_revision,
-                          needs_confirmation(state, volume));
+                          volume.lease.is_report_requested);
   }
   return {fmt::format("{:016x}", digest)};
 }

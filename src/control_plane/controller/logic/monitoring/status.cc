@@ -27,20 +27,15 @@ constexpr std::string_view kCorruptionNote =
 
 Health get_stripe_health(const Context& context, const VolumeRecord& volume,
                          const StripeRecord& stripe) {
-  std::uint32_t live_count = 0;
-  bool is_confirmed = true;
-  for (const Member& member : stripe.members) {
-    const StoreEntry& store = context.state.get_store(member.store_id);
-    live_count += context.is_up(store) && !member.is_lost;
-    is_confirmed &= !context.awaits_confirmation(volume, store);
-  }
+  const std::uint32_t live_count = context.list_live_slots(stripe).size();
   if (live_count < stripe.get_layout().get_copy_count() || !stripe.is_available)
     return Health::kUnavailable;
   if (live_count < stripe.members.size() || !stripe.is_clean || stripe.is_repairing() ||
       needs_inspection(context.state, stripe)) {
     return Health::kDegraded;
   }
-  return is_confirmed ? Health::kClean : Health::kUnconfirmed;
+  return context.state.list_unconfirmed_slots(volume, stripe).empty() ? Health::kClean
+                                                                      : Health::kUnconfirmed;
 }
 
 api::StripeInfo describe_stripe(const Context& context, const VolumeRecord& volume,

@@ -77,6 +77,7 @@ bool MoveBatch::is_movable(const VolumeRecord& volume, const StripeRecord& strip
   return !volume.is_reader && !volume.interim_allocation && !volume.lease.is_report_requested &&
          (stripe.is_clean || is_left_out) && !stripe.candidate && !stripe.has_destination() &&
          !needs_inspection(context_.state, stripe) &&
+         context_.state.list_unconfirmed_slots(volume, stripe).empty() &&
          std::ranges::all_of(stripe.members, is_intact);
 }
 

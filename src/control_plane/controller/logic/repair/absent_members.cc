@@ -41,6 +41,8 @@ void record_initial_generations(const ClusterState& state, VolumeRecord& volume)
                            [&](const Member& member) {
                              return state.get_store(member.store_id).record.first_generation;
                            });
+    // Until the first report. is_provably_unwritten serves a takeover before any write.
+    std::ranges::copy(*stripe.initial_generations, stripe.confirmed_generations.begin());
   }
 }
 

@@ -22,8 +22,9 @@ void visit_node_members(const ClusterState& state, const NodeEntry& node, auto&&
 // Returns why the stripe cannot do without the member in `slot`, if it cannot.
 std::optional<std::string> find_dependency(const Context& context, const VolumeRecord& volume,
                                            const StripeRecord& stripe, std::uint32_t slot) {
-  for (const Member& other : stripe.members) {
-    if (&other == &stripe.members[slot]) continue;
+  const SlotSet unconfirmed_slots = context.state.list_unconfirmed_slots(volume, stripe);
+  for (const std::uint32_t other_slot : stripe.get_layout().get_members().without(slot)) {
+    const Member& other = stripe.members[other_slot];
     const StoreEntry& store = context.state.get_store(other.store_id);
     const auto describe_member = [&](std::string_view condition) {
       return fmt::format("its member on node \"{}\" {}", store.node_name, condition);
@@ -32,7 +33,8 @@ std::optional<std::string> find_dependency(const Context& context, const VolumeR
     if (is_in_maintenance(store)) return describe_member("is in maintenance");
     if (!context.is_live(other)) return describe_member("is down or lost");
     if (store.has_failing_device()) return describe_member("is on a failing device");
-    if (context.awaits_confirmation(volume, store)) return describe_member("has just restarted");
+    if (unconfirmed_slots.contains(other_slot))
+      return describe_member("has restarted, and no holder has confirmed it");
   }
   if (needs_inspection(context.state, stripe)) return "it has corrupt blocks to repair";
   if (stripe.is_clean || (stripe.is_available && stripe.excluded_slots == SlotSet{slot}))

@@ -418,8 +418,10 @@ bool is_redundant(const Context& context, const StoreEntry& former) {
   };
   return absl::c_all_of(former.members, [&](const auto& entry) {
     const MemberRecord& member = entry.second;
-    const StripeRecord& stripe = state.find_volume(member.volume_id)->stripes[member.stripe_index];
-    return stripe.get_layout().is_majority(stripe.filter_slots(is_intact));
+    const VolumeRecord& volume = *state.find_volume(member.volume_id);
+    const StripeRecord& stripe = volume.stripes[member.stripe_index];
+    return stripe.get_layout().is_majority(stripe.filter_slots(is_intact) -
+                                           state.list_unconfirmed_slots(volume, stripe));
   });
 }
 

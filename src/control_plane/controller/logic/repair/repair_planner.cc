@@ -146,6 +146,7 @@ std::vector<VolumeId> RepairPlanner::select_volumes(const Context& context) {
       return get_urgency(context, store) != Urgency::kNone;
     });
     unvisited_volume_ids_.merge(std::set{state.get_standby_volume_ids()});
+    unvisited_volume_ids_.merge(std::set{state.get_unconfirmed_volume_ids()});
     pass_volume_count_ = unvisited_volume_ids_.size();
     std::erase_if(progress_,
                   [&](const auto& entry) { return !unvisited_volume_ids_.contains(entry.first); });

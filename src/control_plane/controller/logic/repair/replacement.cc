@@ -239,6 +239,18 @@ bool has_reader_of_restarted_replica(const Context& context, const VolumeRecord&
          absl::c_any_of(context.state.get_clone_ids(volume.volume_id), lacks_snapshot);
 }
 
+// Only a holder confirms a member. Its takeover needs one member more than a majority for that,
+// unless the others will not return.
+bool can_confirm_members(const Context& context, const VolumeRecord& volume,
+                         const StripeRecord& stripe) {
+  const QuorumLayout layout = stripe.get_layout();
+  const SlotSet live_slots = context.list_live_slots(stripe);
+  return !(context.state.list_unconfirmed_slots(volume, stripe) & live_slots).empty() &&
+         layout.is_majority(live_slots) &&
+         (live_slots.size() > layout.get_copy_count() ||
+          (live_slots | stripe.filter_slots(&Member::is_given_up)) == layout.get_members());
+}
+
 }  // namespace
 
 Urgency get_urgency(const Context& context, const StoreEntry& store) {
@@ -337,7 +349,8 @@ bool has_repair_work(const Context& context, const VolumeRecord& volume) {
   };
   if (volume.lease.needs_fencing() && absl::c_all_of(volume.stripes, has_quorum)) return true;
   return absl::c_any_of(volume.stripes, [&](const StripeRecord& stripe) {
-    return can_copy(context, stripe) || has_reader_of_restarted_replica(context, volume, stripe);
+    return can_copy(context, stripe) || can_confirm_members(context, volume, stripe) ||
+           has_reader_of_restarted_replica(context, volume, stripe);
   });
 }
 

@@ -50,6 +50,7 @@ void replace_lost_members(const Context& context, Placer& placer, VolumeRecord& 
     stripe.members[slot] = {context.generate_id<MemberId>(), kMissingStoreId, /*is_lost=*/true};
   stripe.is_clean = false;
   stripe.member_progress.clear();
+  stripe.confirmed_generations = {};
   stripe.raise_membership_version();
 }
 

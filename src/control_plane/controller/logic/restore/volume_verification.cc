@@ -357,6 +357,7 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
     if (!members.empty()) adopt_origin(*members.front(), stripe, volume.lease);
     stripe.is_clean = false;
     stripe.has_final_progress = false;  // Any number of holders may have written since the backup.
+    stripe.confirmed_generations = {};
     stripe.replicated_snapshot_id = {};
     // Each version took a revision, so this one is above all that the lost database issued.
     stripe.membership_version = to_integer(state.get_restore().base_revision);

@@ -394,7 +394,7 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
   NodeEntry& node = nodes_[record.name];
   resolve_revision(record.start_revision, revision);
   const bool is_restarted = record.instance_id != node.record.instance_id;
-  if (now && is_restarted) node.start_time = *now;
+
   if (record.state != node.record.state) node.state_time = now;
   const bool is_heartbeat = is_restarted || record.heartbeat_number != node.record.heartbeat_number;
   if (is_heartbeat) node.heartbeat_time = now;
@@ -421,6 +421,7 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
         ++store.repeated_report_count;
         store.repeated_report_time = *now;
       }
+      const bool is_reopened = store.record.first_generation != store_record.first_generation;
       store.record = store_record;
       store.booking.set_replica_cost_percent(store_record.heartbeat.replica_cost_percent);
       store.node_name = record.name;
@@ -433,9 +434,8 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
       store.failure_count = is_restarted ? 0 : store.failure_count + has_failed;
       store.is_current = stores == &record.stores;
       store.shard_index = store_record.shard_index;
-      if (std::exchange(store.start_revision, record.start_revision) != record.start_revision)
-        index_node_start(store);
-      store.start_time = node.start_time;
+      store.start_revision = record.start_revision;
+      if (is_reopened) index_store_opening(store);
     }
   }
   node.record = std::move(record);
@@ -641,9 +641,8 @@ void ClusterState::index_volume(const VolumeRecord& volume, bool is_added) {
   if (volume.provenance != Provenance::kVerified) unverified_volume_ids_.insert(volume.volume_id);
   if (is_unsettled(volume)) unsettled_volume_ids_.insert(volume.volume_id);
   for (const StripeRecord& stripe : volume.stripes)
-    for (const Member& member : stripe.members)
-      if (is_unconfirmed(volume, get_or_create_store(member.store_id)))
-        unconfirmed_volume_ids_.insert(volume.volume_id);
+    if (!list_unconfirmed_slots(volume, stripe).empty())
+      unconfirmed_volume_ids_.insert(volume.volume_id);
 }
 
 void ClusterState::index_queried_volume(const VolumeRecord& volume, bool is_added) {
@@ -659,10 +658,24 @@ void ClusterState::index_queried_volume(const VolumeRecord& volume, bool is_adde
   }
 }
 
-void ClusterState::index_node_start(const StoreEntry& store) {
-  for (const auto& [member_id, record] : store.members)
-    if (is_unconfirmed(*find_volume(record.volume_id), store))
+// After a holder's final report, the next one can check each member against it.
+SlotSet ClusterState::list_unconfirmed_slots(const VolumeRecord& volume,
+                                             const StripeRecord& stripe) const {
+  if (volume.is_reader ||
+      stripe.has_final_progress.value_or(volume.lease.holder_kind == HolderKind::kNone))
+    return {};
+  return stripe.get_layout().get_members().filter([&](std::uint32_t slot) {
+    const StoreEntry* const store = find_store(stripe.members[slot].store_id);
+    return store != nullptr && stripe.confirmed_generations[slot] < store->record.first_generation;
+  });
+}
+
+void ClusterState::index_store_opening(const StoreEntry& store) {
+  for (const auto& [member_id, record] : store.members) {
+    const VolumeRecord& volume = *find_volume(record.volume_id);
+    if (!list_unconfirmed_slots(volume, volume.stripes[record.stripe_index]).empty())
       unconfirmed_volume_ids_.insert(record.volume_id);
+  }
 }
 
 void ClusterState::index_stripe(const VolumeRecord& volume, std::uint32_t stripe_index,

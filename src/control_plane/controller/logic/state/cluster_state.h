@@ -33,11 +33,10 @@ struct StoreEntry {
   // How often the node's current process has stopped listing the store, since the snapshot.
   std::uint32_t failure_count = 0;
 
-  // The node's start_revision, and the local time at which it was applied.
-  Revision start_revision{};
-  TimePoint start_time;
-  // The same for the last heartbeat that showed the store to work, if one was applied since the
-  // snapshot. A node repeats the last report of a hung store, which shows nothing.
+  Revision start_revision{};  // The node's.
+  // The revision and the local time of the last heartbeat that showed the store to work, if one was
+  // applied since the snapshot. A node repeats the last report of a hung store, which shows
+  // nothing.
   Revision heartbeat_revision{};
   std::optional<TimePoint> heartbeat_time;
   // The node's heartbeats since then, and the time of the last of them.
@@ -73,12 +72,6 @@ struct StoreEntry {
   std::uint64_t count_members() const { return members.size() + arriving_member_count; }
 };
 
-// Returns whether the store's node has started since the holder's state was last confirmed.
-inline bool is_unconfirmed(const VolumeRecord& volume, const StoreEntry& store) {
-  return volume.lease.holder_kind != HolderKind::kNone &&
-         store.start_revision > volume.lease.confirmed_revision;
-}
-
 // Returns whether volumes miss their reservations because too much of them is on the store. A store
 // may be slower than its capacity_iops; one that misses half of it has a fault instead.
 inline bool is_overloaded(const StoreEntry& store) {
@@ -89,7 +82,6 @@ inline bool is_overloaded(const StoreEntry& store) {
 
 struct NodeEntry {
   NodeRecord record;
-  TimePoint start_time;
   std::optional<TimePoint> heartbeat_time;  // Absent if none was applied since the snapshot.
   // The time of the last change of record.state, if one was applied.
   std::optional<TimePoint> state_time;
@@ -177,7 +169,10 @@ class ClusterState {
     return entry == repair_start_times_.end() ? kImmediately : entry->second;
   }
   const std::set<VolumeId>& get_repair_volume_ids() const { return repair_volume_ids_; }
-  // Volumes with a member for which is_unconfirmed holds.
+  // Returns the members that the stripe's next takeover would not trust, because no holder has
+  // checked them since their stores were opened. Every guard that counts intact members uses this.
+  SlotSet list_unconfirmed_slots(const VolumeRecord& volume, const StripeRecord& stripe) const;
+  // The volumes that have such a member.
   const std::set<VolumeId>& get_unconfirmed_volume_ids() const { return unconfirmed_volume_ids_; }
   const std::set<VolumeId>& get_held_volume_ids(const std::string& holder) const;
   const VolumeTotals& get_volume_totals() const { return volume_totals_; }
@@ -277,7 +272,7 @@ class ClusterState {
   void book_stripe(const VolumeRecord& volume, std::uint32_t stripe_index, bool is_added);
   void set_domain(StoreEntry& store, DomainId domain_id);
   void index_queried_volume(const VolumeRecord& volume, bool is_added);
-  void index_node_start(const StoreEntry& store);
+  void index_store_opening(const StoreEntry& store);
   StoreEntry& get_or_create_store(StoreId store_id);
 
   Revision revision_{};

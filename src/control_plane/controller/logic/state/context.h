@@ -88,16 +88,11 @@ struct Context {
   bool is_reachable(const Member& member) const { return is_up(state.get_store(member.store_id)); }
   bool is_live(const Member& member) const { return is_reachable(member) && !member.is_lost; }
 
-  bool has_live_majority(const StripeRecord& stripe) const {
-    return stripe.get_layout().is_majority(
-        stripe.filter_slots([&](const Member& member) { return is_live(member); }));
+  SlotSet list_live_slots(const StripeRecord& stripe) const {
+    return stripe.filter_slots([&](const Member& member) { return is_live(member); });
   }
-
-  // After holder_timeout, a holder that has not confirmed is assumed to have failed. Its last
-  // report then stands as the volume's state.
-  bool awaits_confirmation(const VolumeRecord& volume, const StoreEntry& store) const {
-    return is_unconfirmed(volume, store) &&
-           get_observed_time(store.start_time) < policy.holder_timeout;
+  bool has_live_majority(const StripeRecord& stripe) const {
+    return stripe.get_layout().is_majority(list_live_slots(stripe));
   }
 
  private:

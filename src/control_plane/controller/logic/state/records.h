@@ -81,6 +81,8 @@ struct StripeRecord {
   // See wire::StripeReport for both.
   bool is_isolated = false;
   bool needs_replica_renewal = false;
+  // By slot: the store's first_generation when a holder last confirmed the member, or zero.
+  std::array<std::uint64_t, kMemberCountMax> confirmed_generations{};
 
   QuorumLayout get_layout() const {
     return members.size() == kThreeCopies.get_member_count() ? kThreeCopies : kTwoCopies;
