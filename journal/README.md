@@ -58,6 +58,7 @@ of its time; the [manual](../README.md#documentation) describes the present.
 ## Replication and failover
 
 - [From the replication model to running code](replication-protocol.md)
+- [Three copies](three-copies.md)
 - [Client fan-out or primary-backup forwarding](write-fan-out.md)
 - [Failing over while a swap is unanswered](joint-views.md)
 - [A read lease that survives a stopped clock](read-lease.md)

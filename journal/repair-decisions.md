@@ -14,9 +14,8 @@ with the next report. The takeover is conditional on that record, so a last-mome
 development cluster with the agent stopped by SIGSTOP and a node wiped, the cluster was healthy
 again after 30.7 s, with `holder_timeout` at 30 s.
 
-A holder that has merely not confirmed its state after a node's restart keeps its lease. It may be
-cut off from the controllers only, and still serving. The price is that health trusts its last
-report once `holder_timeout` has passed.
+A holder that had merely not confirmed its state after a node's restart used to keep its lease, and health trusted its last
+report once `holder_timeout` had passed. That [stalled a volume](bugs/maintenance-stalls-volume.md).
 
 ## Refusing a store
 

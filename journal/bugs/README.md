@@ -108,6 +108,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A volume could not fail over after a swap whose reply was lost](lost-swap-reply-blocks-failover.md)
 - [Lowering a cap during a stall confined a client that paces](lowered-cap-confines-pacing-client.md)
 - [Any maintenance silenced the redundancy alert](maintenance-silences-redundancy-alert.md)
+- [A maintenance stalled the volume of a dead holder](maintenance-stalls-volume.md)
 - [Many corrupt blocks stalled reads and rebuilds](many-corrupt-blocks-hang-reads.md)
 - [A migration's source repeated old writes](migrated-source-replays-writes.md)
 - [After a live migration on one TCP export, the guest's writes failed](migration-on-tcp-export-fails-writes.md)

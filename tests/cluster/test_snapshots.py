@@ -155,7 +155,7 @@ def test_snapshot_and_clone_of_a_degraded_volume_get_their_second_copy(start_clu
     new_data = take_snapshot(cluster, "data@new", disk)
     disk.fill_volume()
     result = cluster.run_keel("volume", "clone", "data@new", "new", expected_exit_code=1)
-    assert '"data@new" is not known to be on both replicas' in result.stderr
+    assert '"data@new" is not known to be on all replicas' in result.stderr
     cluster.run_keel("volume", "clone", "data@old", "old")
     contents = {"data@new": new_data, "old": old_data}
     verify_contents(cluster, contents)

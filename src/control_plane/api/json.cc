@@ -19,21 +19,22 @@ KEEL_JSON_ENUMERATORS(FaultCause, "network", "shard_queue", "media", "excluded",
 KEEL_JSON_ENUMERATORS(SlotRole, "replica", "witness", "candidate");
 
 KEEL_JSON_FIELDS(CreateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
-                 limit_bytes_per_second, weight, stripe_count, request_id, origin, host_name);
+                 limit_bytes_per_second, weight, stripe_count, request_id, origin, host_name,
+                 copy_count);
 KEEL_JSON_FIELDS(UpdateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
                  limit_bytes_per_second, weight, reset_rates, request_id, volume_id, new_name);
 KEEL_JSON_FIELDS(AssignmentRequest, volume_id, host_name, request_id);
 KEEL_JSON_FIELDS(MemberInfo, member_id, role, store_id, node_name, shard_index, is_live);
 KEEL_JSON_FIELDS(StripeInfo, health, membership_version, members);
 KEEL_JSON_FIELDS(VolumeInfo, name, tenant, volume_id, size_bytes, tier, qos, p99_budget_us,
-                 stripe_count, health, holder, is_held_for_repair, lease_epoch, overrides,
-                 pending_allocation, is_update_pending, origin, snapshot_count, attach_epoch,
-                 standby_holder, host_names, predecessors, successor, stripes, standby_attach_epoch,
-                 source_holder, lineage_id);
+                 stripe_count, copy_count, health, holder, is_held_for_repair, lease_epoch,
+                 overrides, pending_allocation, is_update_pending, origin, snapshot_count,
+                 attach_epoch, standby_holder, host_names, predecessors, successor, stripes,
+                 standby_attach_epoch, source_holder, lineage_id);
 KEEL_JSON_FIELDS(VolumePage, volumes, next_start_after);
 
-KEEL_JSON_FIELDS(MeteredVolume, name, tenant, volume_id, tier, size_bytes, reservation_iops,
-                 allocated_bytes, io);
+KEEL_JSON_FIELDS(MeteredVolume, name, tenant, volume_id, tier, copy_count, size_bytes,
+                 reservation_iops, allocated_bytes, io);
 KEEL_JSON_FIELDS(MeteredVolumePage, volumes, next_start_after);
 KEEL_JSON_FIELDS(MeteredTenant, name, volume_count, size_bytes, reservation_iops, allocated_bytes,
                  io);

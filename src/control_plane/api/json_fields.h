@@ -19,7 +19,7 @@ KEEL_JSON_ENUMERATORS(qos::Algorithm, "keel", "dmclock", "mclock", "fifo");
 
 KEEL_JSON_FIELDS(qos::Settings, reservation_iops, limit_iops, limit_bytes_per_second, weight,
                  algorithm);
-KEEL_JSON_FIELDS(Tier, name, qos, p99_budget_us);
+KEEL_JSON_FIELDS(Tier, name, qos, p99_budget_us, copy_count);
 KEEL_JSON_FIELDS(RateOverrides, reservation_iops, limit_iops, limit_bytes_per_second, weight);
 KEEL_JSON_FIELDS(Allocation, size_bytes, reservation_iops);
 KEEL_JSON_FIELDS(RecoverySettings, reservation_percent, limit_percent, limit_min_bytes_per_second);

@@ -17,6 +17,7 @@ struct MeteredVolume {
   std::string tenant;
   VolumeId volume_id{};
   std::string tier;
+  std::uint32_t copy_count = 0;
   std::uint64_t size_bytes = 0;
   std::uint64_t reservation_iops = 0;
   // An upper bound of one copy of the data of the volume and of its snapshots. It includes the

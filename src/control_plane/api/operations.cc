@@ -57,7 +57,7 @@ std::vector<Operation> list_volume_operations() {
       {"get",
        kSalvagePath,
        "list_lost_stripes",
-       "List the stripes that have lost two members",
+       "List the stripes that have lost a majority of their members",
        nullptr,
        describe_json<std::vector<LostStripe>>,
        {{"volume_id", "16 hexadecimal digits", /*is_required=*/true}}},

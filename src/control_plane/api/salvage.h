@@ -9,7 +9,7 @@
 
 namespace keel::api {
 
-// A stripe that has lost at least two members permanently.
+// A stripe that has lost a majority of its members permanently.
 struct LostStripe {
   std::uint32_t stripe_index = 0;
   // The node of the surviving replica. Without one that is up, the stripe cannot be salvaged.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/base/ids.h"
+#include "common/model/quorum.h"
 #include "data_plane/qos/settings.h"
 
 namespace keel::api {
@@ -34,6 +35,7 @@ struct Tier {
   std::string name;
   qos::Settings qos;
   std::uint64_t p99_budget_us = 0;
+  std::uint32_t copy_count = kCopyCountMin;  // Of its new volumes.
 
   bool operator==(const Tier&) const = default;
 };
@@ -56,6 +58,8 @@ struct CreateVolumeRequest {
   std::optional<std::string> origin;
   // Assigns the volume to this compute host, and places it on that host's stores.
   std::optional<std::string> host_name;
+  // Defaults to the tier's. A clone has its parent's.
+  std::optional<std::uint32_t> copy_count;
 };
 
 // The rates that a volume can override.
@@ -113,7 +117,7 @@ enum class Health : std::uint8_t {
   kUnconfirmed,
   // A member is stale, corrupt, unreachable or being replaced.
   kDegraded,
-  // Fewer than two members are reachable.
+  // No majority of the members is reachable.
   kUnavailable,
 };
 
@@ -136,7 +140,7 @@ struct MemberInfo {
 struct StripeInfo {
   Health health = Health::kClean;
   std::uint64_t membership_version = 0;
-  std::vector<MemberInfo> members;  // In slot order: two replicas, the witness, any candidate.
+  std::vector<MemberInfo> members;  // In slot order: the replicas, the witnesses, any candidate.
 };
 
 struct VolumeInfo {
@@ -148,6 +152,7 @@ struct VolumeInfo {
   qos::Settings qos;
   std::uint64_t p99_budget_us = 0;
   std::uint32_t stripe_count = 0;
+  std::uint32_t copy_count = 0;
   Health health = Health::kClean;
   std::optional<std::string> holder;  // Absent while the volume is detached.
   bool is_held_for_repair = false;    // A controller has the lease, until a client needs it.

@@ -25,7 +25,9 @@ api::Tier read_tier(const config::Table& table) {
               .limit_iops = table.get_integer("limit_iops", 1, qos::kLimitIopsMax),
               .limit_bytes_per_second = table.get_bandwidth("limit_bandwidth"),
               .weight = table.get_integer("weight", 1, qos::kWeightMax, 1)},
-      .p99_budget_us = static_cast<std::uint64_t>(table.get_duration("p99_budget") / 1us)};
+      .p99_budget_us = static_cast<std::uint64_t>(table.get_duration("p99_budget") / 1us),
+      .copy_count = static_cast<std::uint32_t>(
+          table.get_integer("copies", kCopyCountMin, kCopyCountMax, kCopyCountMin))};
   try {
     api::validate_name("the name", tier.name);
     validate_qos(tier.qos);

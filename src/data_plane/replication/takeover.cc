@@ -79,11 +79,14 @@ bool Takeover::has_enough_promises() {
 // promise makes two, so a write is then left out only if two stores have lost it.
 bool Takeover::can_trust_promises(SlotSet slots) const {
   const QuorumLayout layout = group_.get_layout();
+  return slots.size() > layout.get_copy_count() || layout.is_majority(slots & get_trusted_slots());
+}
+
+SlotSet Takeover::get_trusted_slots() const {
   const wire::StripeGrant& grant = group_.get_grant();
-  if (slots.size() > layout.get_copy_count()) return true;
-  const bool trusts_all = grant.is_progress_complete || grant.capability.is_read_only != 0;
-  return layout.is_majority(slots.filter(
-      [&](std::uint32_t slot) { return trusts_all || members_[slot].promise->is_confirmed; }));
+  if (grant.is_progress_complete || grant.capability.is_read_only != 0) return get_promised_slots();
+  return get_promised_slots().filter(
+      [&](std::uint32_t slot) { return members_[slot].promise->is_confirmed; });
 }
 
 // The report names one absent member at a time.
@@ -175,10 +178,13 @@ Takeover::TailStep Takeover::request_tail_write(const Extent& extent) {
     const bool is_dispensable = can_trust_promises(get_promised_slots().without(source->slot));
     return !source->is_healthy() && is_dispensable ? TailStep::kRestart : TailStep::kWait;
   }
-  // A write that no majority can have was never acknowledged, nor were later ones.
+  // A write that no majority can have was never acknowledged, nor were later ones. While a member
+  // is absent, an unconfirmed one may be the third that has had it.
   const std::uint32_t copy_count = group_.get_layout().get_copy_count();
   const SlotSet absent_slots = get_absent_slots();
-  if (unreadable_view_ids.size() + absent_slots.size() < copy_count) return TailStep::kDrop;
+  if (unreadable_view_ids.size() + absent_slots.size() < copy_count &&
+      (absent_slots.empty() || get_trusted_slots() == get_promised_slots()))
+    return TailStep::kDrop;
   const bool is_stored_by_quorum = std::ranges::any_of(unreadable_view_ids, [&](ViewId view_id) {
     return std::ranges::count(unreadable_view_ids, view_id) >= copy_count;
   });

@@ -62,6 +62,8 @@ class Takeover {
   SlotSet get_absent_slots() const {
     return group_.get_layout().get_members() - get_promised_slots();
   }
+  // Returns the members that have promised, and are known to have lost no write.
+  SlotSet get_trusted_slots() const;
   // Whether the promises in `slots` have every acknowledged write.
   bool can_trust_promises(SlotSet slots) const;
   // Returns whether the controller has allowed this takeover to continue without the absent

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "common/model/quorum.h"
 #include "data_plane/qos/arrival_curve.h"
 #include "data_plane/replication/member.h"
 #include "data_plane/shard/corrupt_blocks.h"
@@ -24,7 +25,8 @@ struct HostedVolume : ListNode<HostedVolume> {
   LeaseEpoch lease_epoch{};
   qos::Settings settings;
   std::uint32_t stripe_count = 1;
-  // The replicas, and the witnesses that are in a pair. Each has a base share.
+  QuorumLayout layout = kTwoCopies;
+  // The replicas, and the witnesses that are in a quorum. Each has a base share.
   std::uint32_t serving_member_count = 0;
   qos::ServiceCounters counters;  // The holder's latest.
   std::optional<TimePoint> holder_request_time;

@@ -72,6 +72,7 @@ std::shared_ptr<HostedMember> MemberTable::open_member(MemberId member_id,
     volume.settings = capability.qos;
     volume.arrival_curve.set_settings(capability.qos, kArrivalCurveScale);
     volume.stripe_count = capability.stripe_count;
+    volume.layout = capability.get_layout();
     scheduler_.select_algorithm(capability.qos.algorithm);
     update_policy(volume);
   }
@@ -234,8 +235,11 @@ std::vector<qos::LeaseUsage> MemberTable::take_usage() {
   std::vector<qos::LeaseUsage> leases;
   while (!used_volumes_.empty()) {
     HostedVolume& volume = take_front(used_volumes_);
-    const std::optional<qos::Usage> usage = volume.flow.take_usage();
-    if (usage) leases.push_back({volume.volume_id, volume.lease_epoch, *usage});
+    std::optional<qos::Usage> usage = volume.flow.take_usage();
+    if (!usage) continue;
+    // Each member counts half of a write's shifted service, and a quorum may have all but one.
+    usage->shifted_us /= volume.layout.get_copy_count() - 1;
+    leases.push_back({volume.volume_id, volume.lease_epoch, *usage});
   }
   return leases;
 }

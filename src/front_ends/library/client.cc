@@ -221,7 +221,7 @@ struct Volume::State {
     });
     if (held_volume.get_state() == VolumeState::kAttaching) {
       throw Error(StatusCode::kUnavailable,
-                  fmt::format("cannot attach volume '{}': fewer than two members of a stripe "
+                  fmt::format("cannot attach volume '{}': no majority of a stripe's members "
                               "answered before the timeout; check `keel cluster status`",
                               name));
     }

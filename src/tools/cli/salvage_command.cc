@@ -41,10 +41,12 @@ void salvage_volume(const std::string& name, bool accepts_data_loss, Format form
   const VolumeId volume_id = client.get_volume(name).volume_id;
   const std::vector<api::LostStripe> stripes = client.list_lost_stripes(volume_id);
   if (stripes.empty()) {
-    throw Error(StatusCode::kConflict,
-                fmt::format("no stripe of volume \"{}\" has lost two members; start the nodes that "
-                            "are down, or `keel node remove` those that will not return",
-                            name));
+    throw Error(
+        StatusCode::kConflict,
+        fmt::format(
+            "no stripe of volume \"{}\" has lost a majority of its members; start the nodes that "
+            "are down, or `keel node remove` those that will not return",
+            name));
   }
   print_stripes(stripes, format);
   flush_output();

@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
@@ -44,16 +45,18 @@ std::string format_tier(const VolumeInfo& volume) {
 }
 
 void print_stripes(const VolumeInfo& volume) {
-  std::vector<Row> rows{{"STRIPE", "HEALTH", "REPLICA", "REPLICA", "WITNESS"}};
+  std::vector<Row> rows{{"STRIPE", "HEALTH"}};
   for (const api::StripeInfo& stripe : volume.stripes) {
     Row row{fmt::to_string(rows.size() - 1), std::string{to_string(stripe.health)}};
     for (const api::MemberInfo& member : stripe.members) {
+      if (row.size() == rows.front().size())
+        rows.front().push_back(absl::AsciiStrToUpper(std::string{to_string(member.role)}));
       row.push_back(member.node_name.empty()
                         ? "(removed)"
                         : fmt::format("{}/{}{}", member.node_name, member.shard_index,
                                       member.is_live ? "" : " (down)"));
     }
-    if (row.size() > rows.front().size()) rows.front().emplace_back("CANDIDATE");
+
     rows.push_back(std::move(row));
   }
   print_table(rows);
@@ -68,6 +71,7 @@ void print_volume(const VolumeInfo& volume, Format format) {
       {"Size:", fmt::format("{} ({} bytes)", config::format_size(volume.size_bytes),
                             format_count(volume.size_bytes))},
       {"Tier:", format_tier(volume)},
+      {"Copies:", format_count(volume.copy_count)},
       {"Reservation:", format_count(volume.qos.reservation_iops) + " IOPS"},
       {"Limits:",
        fmt::format("{} IOPS, {}", format_count(volume.qos.limit_iops), format_bandwidth(volume))},
@@ -170,6 +174,9 @@ void add_create_command(CLI::App& group) {
   add_rate_options(command, *request, [](api::Rate) {});
   add_integer_option(command, "--stripes", request->stripe_count, 1, kStripeCountMax,
                      "From 1 to 32; the default follows the size and the caps");
+  add_integer_option(
+      command, "--copies", request->copy_count, kCopyCountMin, kCopyCountMax,
+      "2, or 3 to survive two failures, which needs 5 failure domains; the default is the tier's");
   command.add_option("--host", request->host_name,
                      "Assign it to this compute host, and place it with that host's volumes");
 }

@@ -68,17 +68,24 @@ std::vector<HostId> Cluster::list_hosts() const {
 TrackedVolume& Cluster::create_volume(api::CreateVolumeRequest request, RegisterLayout layout) {
   request.name = fmt::format("volume{}", volumes_.size());
   request.request_id = request.name;
+  request.copy_count = options_.layout.get_copy_count();
   if (request.size_bytes == 0) request.size_bytes = layout.get_volume_bytes();
   control_plane_.execute(
       [&](const auto& logic) { return controller::plan_create(logic, request); });
   TrackedVolume& volume = volumes_.emplace_back(context_, request.name, std::move(layout));
   const controller::VolumeRecord& record = get_record(volume);
   for (std::uint32_t index = 0; index < record.stripes.size(); ++index) {
-    const auto get_name = [&](std::uint32_t slot) {
-      return get_store_node(record.stripes[index].members[slot].store_id).get_options().name;
+    const auto list_names = [&](SlotSet slots) {
+      std::string names;
+      for (const std::uint32_t slot : slots)
+        names +=
+            " " + get_store_node(record.stripes[index].members[slot].store_id).get_options().name;
+      return names;
     };
-    context_.trace("{}: stripe {} has replicas on {} and {}, and its witness on {}", volume.name,
-                   describe_stripe(record.volume_id, index), get_name(0), get_name(1), get_name(2));
+    context_.trace("{}: stripe {} has replicas on{}, and witnesses on{}", volume.name,
+                   describe_stripe(record.volume_id, index),
+                   list_names(options_.layout.get_replicas()),
+                   list_names(options_.layout.get_witnesses()));
   }
   return volume;
 }

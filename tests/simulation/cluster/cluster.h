@@ -15,6 +15,7 @@ struct ClusterOptions {
   ClusterOptions();
 
   std::uint32_t node_count = 3;
+  QuorumLayout layout = kTwoCopies;  // Of every volume.
   std::uint32_t client_count = 3;
   std::uint64_t disk_bytes = std::uint64_t{1} << 20;
   std::uint64_t disk_limit_bytes = std::uint64_t{1} << 30;

@@ -21,8 +21,8 @@ static bool may_omit_trim(const TrackedVolume& volume, std::uint32_t register_in
          });
 }
 
-void DiskChecker::check_two_copies(const TrackedVolume& volume,
-                                   const HistoryChecker::Operation& write) {
+void DiskChecker::check_copies(const TrackedVolume& volume,
+                               const HistoryChecker::Operation& write) {
   // The disks are recovered on demand, so those of the first block's members come first.
   std::vector<std::pair<HostId, const DiskImage*>> disks;
   const std::uint32_t stripe_index = locate_block(volume, write.range.first).stripe_index;
@@ -42,6 +42,7 @@ void DiskChecker::check_two_copies(const TrackedVolume& volume,
       disks.emplace_back(node.get_host(), image);
   }
   std::vector<std::unique_ptr<RecoveredStore>> stores(disks.size());
+  const std::uint32_t copy_count = cluster_.get_options().layout.get_copy_count();
 
   for (std::uint32_t first = write.range.first, end = 0; first < write.range.end; first = end) {
     const RegisterRange block = RegisterLayout::get_block_registers(first);
@@ -49,7 +50,7 @@ void DiskChecker::check_two_copies(const TrackedVolume& volume,
     // A trim of part of an unallocated block stores nothing.
     if (write.is_trim && !write.range.contains(block)) continue;
     std::set<HostId> hosts;
-    for (std::size_t index = 0; index < disks.size() && hosts.size() < 2; ++index) {
+    for (std::size_t index = 0; index < disks.size() && hosts.size() < copy_count; ++index) {
       const auto [host, image] = disks[index];
       const SimulatedNode& node = cluster_.get_nodes()[to_integer(host)];
       if (!stores[index]) {
@@ -57,11 +58,11 @@ void DiskChecker::check_two_copies(const TrackedVolume& volume,
       }
       if (has_copy(node, *stores[index], {volume, write, {first, end}})) hosts.insert(host);
     }
-    if (hosts.size() < 2) {
+    if (hosts.size() < copy_count) {
       return cluster_.get_context().report_violation(fmt::format(
           "too few copies: register {} of request {} of volume {} is durable on {} nodes at its "
-          "acknowledgement; expected 2",
-          first, write.order.request_number, volume.name, hosts.size()));
+          "acknowledgement; expected {}",
+          first, write.order.request_number, volume.name, hosts.size(), copy_count));
     }
   }
   cluster_.get_context().record_probe(Probe::kDurabilityChecked, kControllerHost);
@@ -70,7 +71,7 @@ void DiskChecker::check_two_copies(const TrackedVolume& volume,
 DiskChecker::Comparison DiskChecker::compare_replicas(const TrackedVolume& volume) {
   const std::vector<controller::StripeRecord>& stripes = cluster_.get_record(volume).stripes;
   for (std::uint32_t stripe_index = 0; stripe_index < stripes.size(); ++stripe_index) {
-    std::array<Replica, 2> replicas;
+    std::vector<Replica> replicas(stripes[stripe_index].get_layout().get_copy_count());
     for (std::size_t slot = 0; slot < replicas.size(); ++slot) {
       const controller::Member& member = stripes[stripe_index].members[slot];
       Replica& replica = replicas[slot];
@@ -81,8 +82,11 @@ DiskChecker::Comparison DiskChecker::compare_replicas(const TrackedVolume& volum
       }
       if (replica.member == nullptr) return report_damage(replica, Comparison::kDamagedStore);
     }
-    const Comparison comparison = compare_stripe(volume, stripe_index, replicas);
-    if (comparison != Comparison::kIdentical) return comparison;
+    for (const Replica& other : std::span{replicas}.subspan(1)) {
+      const Comparison comparison =
+          compare_stripe(volume, stripe_index, {&replicas.front(), &other});
+      if (comparison != Comparison::kIdentical) return comparison;
+    }
   }
   cluster_.get_context().record_probe(Probe::kReplicasCompared, kControllerHost);
   return Comparison::kIdentical;
@@ -90,13 +94,13 @@ DiskChecker::Comparison DiskChecker::compare_replicas(const TrackedVolume& volum
 
 DiskChecker::Comparison DiskChecker::compare_stripe(const TrackedVolume& volume,
                                                     std::uint32_t stripe_index,
-                                                    const std::array<Replica, 2>& replicas) {
+                                                    const std::array<const Replica*, 2>& replicas) {
   // A holder that detached with writes in flight may have left them in one tail only.
   Sequence sequence_max{UINT64_MAX};
   if (cluster_.get_record(volume).lease.holder_kind == controller::HolderKind::kNone) {
-    for (const Replica& replica : replicas) {
+    for (const Replica* replica : replicas) {
       sequence_max =
-          std::min(sequence_max, replication::Member{*replica.member}.get_status().last_sequence);
+          std::min(sequence_max, replication::Member{*replica->member}.get_status().last_sequence);
     }
   }
   for (std::uint32_t index = 0; index < volume.layout.get_register_count();
@@ -105,7 +109,7 @@ DiskChecker::Comparison DiskChecker::compare_stripe(const TrackedVolume& volume,
     if (address.stripe_index != stripe_index) continue;
     std::array<BlockCopy, 2> copies;
     for (std::size_t slot = 0; slot < replicas.size(); ++slot) {
-      const Replica& replica = replicas[slot];
+      const Replica& replica = *replicas[slot];
       auto versions = replica.store->read_versions(*replica.member, address.stripe_block);
       if (versions.empty()) return report_damage(replica, Comparison::kDamagedStore);
       std::erase_if(versions, [&](const BlockCopy& version) {
@@ -143,7 +147,7 @@ std::vector<std::vector<ContentId>> DiskChecker::read_snapshot(
   for (std::uint32_t first = 0; first < copies.size(); first += kBlockRegisterCount) {
     const auto [stripe_index, stripe_block] = locate_block(volume, first);
     const std::uint64_t volume_block = volume.layout.get_volume_block(first);
-    for (const std::uint32_t slot : {0, 1}) {
+    for (const std::uint32_t slot : cluster_.get_options().layout.get_replicas()) {
       const controller::Member& member =
           cluster_.get_record(volume).stripes[stripe_index].members[slot];
       std::unique_ptr<RecoveredStore>& store = stores[member.store_id];

@@ -18,13 +18,14 @@ class DiskChecker {
   explicit DiskChecker(Cluster& cluster)
       : cluster_(cluster), random_(cluster.get_context().random.draw()) {}
 
-  // Reports a violation unless two nodes have each block of `write`, or a later settled version.
+  // Reports a violation unless as many nodes as the volume has copies have
+  // each block of `write`, or a later settled version.
   // What is unreadable on a node with bit rot counts as a copy.
-  void check_two_copies(const TrackedVolume& volume, const HistoryChecker::Operation& write);
+  void check_copies(const TrackedVolume& volume, const HistoryChecker::Operation& write);
   // Requires an idle, clean volume. Reports a violation if its replicas differ in anything but the
   // effects of bit rot.
   Comparison compare_replicas(const TrackedVolume& volume);
-  // Returns each register's content on those of its two replicas that can read it.
+  // Returns each register's content on those of its replicas that can read it.
   std::vector<std::vector<ContentId>> read_snapshot(const TrackedVolume& volume,
                                                     const controller::SnapshotRecord& snapshot);
 
@@ -46,7 +47,7 @@ class DiskChecker {
   };
 
   Comparison compare_stripe(const TrackedVolume& volume, std::uint32_t stripe_index,
-                            const std::array<Replica, 2>& replicas);
+                            const std::array<const Replica*, 2>& replicas);
   // Reports a violation unless bit rot explains `damage`, and returns it.
   Comparison report_damage(const Replica& replica, Comparison damage);
   std::unique_ptr<RecoveredStore> recover_store(const DiskImage& image);

@@ -78,8 +78,9 @@ namespace keel::simulation {
   X(kSnapshotChecked, "snapshot checked against the history")                      \
   X(kSnapshotAttached, "snapshot attached and read")                               \
   X(kDegradedProgress, "progress checked with a node down")                        \
+  X(kDoublyDegradedProgress, "progress checked with two nodes down")               \
   X(kDiskLost, "disk wiped or rolled back")                                        \
-  X(kSecondDiskLost, "another disk lost after a rebuild")
+  X(kSecondDiskLost, "disk lost on a second node")
 
 #define KEEL_PROBE_ENUMERATOR(enumerator, description) enumerator,
 #define KEEL_PROBE_DESCRIPTION(enumerator, description) std::string_view{description},

@@ -6,15 +6,17 @@
 
 namespace keel::simulation {
 
-bool DiskFaults::can_lose(const SimulatedNode& node) const {
+bool DiskFaults::can_lose(const SimulatedNode& node, std::set<HostId> absent_hosts) const {
   const controller::ClusterState& state = cluster_.get_control_plane().get_state();
-  return std::ranges::all_of(affected_stores_, [&](const auto& affected) {
+  absent_hosts.insert(node.get_host());
+  for (const auto& [store_id, host] : affected_stores_) {
     // A restored database may not know a store that was lost after its backup.
-    const controller::StoreEntry* store = state.find_store(affected.first);
+    const controller::StoreEntry* store = state.find_store(store_id);
     const bool is_retired = store == nullptr || (!store->is_current && store->members.empty());
-    const SimulatedNode& affected_node = cluster_.get_nodes()[to_integer(affected.second)];
-    return affected.second == node.get_host() || (is_retired && !affected_node.can_repeat_loss());
-  });
+    if (!is_retired || cluster_.get_nodes()[to_integer(host)].can_repeat_loss())
+      absent_hosts.insert(host);
+  }
+  return absent_hosts.size() < cluster_.get_options().layout.get_copy_count();
 }
 
 void DiskFaults::accept_rollbacks_after(const ControlPlane::Backup& backup) {

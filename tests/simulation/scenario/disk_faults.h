@@ -2,20 +2,22 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "simulation/cluster/cluster.h"
 
 namespace keel::simulation {
 
-// The faults that destroy data, kept within the fault model: only one node at a time has lost or
-// damaged data that some stripe may still depend on. A fault outside the model does nothing.
+// The faults that destroy data, kept within the fault model: fewer nodes than the volumes have
+// copies have lost or damaged data that some stripe may still depend on. A fault outside the model
+// does nothing.
 class DiskFaults {
  public:
   explicit DiskFaults(Cluster& cluster) : cluster_(cluster), context_(cluster.get_context()) {}
 
-  // Whether every stripe would still have two intact members without `node`.
-  bool can_lose(const SimulatedNode& node) const;
+  // Whether every stripe would still have an intact majority without `node` and `absent_hosts`.
+  bool can_lose(const SimulatedNode& node, std::set<HostId> absent_hosts = {}) const;
   bool has_damaged_any() const { return !affected_stores_.empty(); }
   // Whether a store with this identifier was wiped or rolled back.
   bool is_lost(StoreId store_id) const { return lost_generations_.contains(store_id); }

@@ -148,7 +148,12 @@ void FaultInjector::schedule_fault(std::optional<HostId> focus) {
   context_.loop.schedule(draw_short_delay(), [this, focus] {
     if (is_stopped_) return;
     focus_ = random_.draw_chance(0.5) ? focus : std::nullopt;
-    (this->*choose_element(enabled_faults_, random_))();
+    const Fault fault = choose_element(enabled_faults_, random_);
+    (this->*fault)();
+    // Three copies must survive two faults at the same instant.
+    if (scenario_.cluster.layout == kTwoCopies || random_.draw_chance(0.4)) return;
+    focus_.reset();
+    (this->*(random_.draw_chance(0.6) ? fault : choose_element(enabled_faults_, random_)))();
   });
 }
 

@@ -152,7 +152,7 @@ void FaultInjector::unmount_disk() {
 }
 
 void FaultInjector::corrupt_disk() {
-  // Once a node is damaged, the fault model allows only that one.
+  // The fault model limits the number of damaged nodes.
   SimulatedNode* node = &choose_node();
   for (SimulatedNode& other : cluster_.get_nodes()) {
     if (!disk_faults_.can_lose(*node)) node = &other;
@@ -195,7 +195,8 @@ bool FaultInjector::try_set_node_state(const SimulatedNode& node, api::NodeState
 }
 
 bool FaultInjector::claim_drain() {
-  return cluster_.get_nodes().size() > kTwoCopies.get_member_count() + maintenance_count_ &&
+  return cluster_.get_nodes().size() >
+             scenario_.cluster.layout.get_member_count() + maintenance_count_ &&
          !std::exchange(is_draining_, true);
 }
 
@@ -203,7 +204,8 @@ void FaultInjector::drain_node() {
   if (!claim_drain()) return;
   SimulatedNode& node = choose_node();
   // A delayed heartbeat can list a draining store again after its wipe.
-  is_draining_ = try_set_node_state(node, api::NodeState::kDraining, "need 3 failure domains");
+  is_draining_ =
+      try_set_node_state(node, api::NodeState::kDraining, "failure domains with an active");
   if (!is_draining_) return;
   if (random_.draw_chance(0.3)) return;  // The drain must then finish.
   schedule_undo([this, &node] {
@@ -248,7 +250,7 @@ void FaultInjector::move_member() {
   const controller::Context logic = cluster_.get_control_plane().get_logic_context();
   controller::VolumeRecord volume = cluster_.get_record(choose_volume());
   controller::StripeRecord& stripe = volume.stripes[random_.draw_below(volume.stripes.size())];
-  const std::uint32_t slot = random_.draw_below(kTwoCopies.get_member_count());
+  const std::uint32_t slot = random_.draw_below(stripe.members.size());
   if (stripe.candidate || stripe.members[slot].destination) return;
   controller::Placer(logic).plan_move(volume, &stripe - volume.stripes.data(), slot,
                                       [](const auto&) { return true; });
@@ -328,8 +330,8 @@ void FaultInjector::force_takeover() {
   attach(choose_volume(), clients[random_.draw_below(clients.size())]);
 }
 
-// The old holder keeps one replica to itself, and hears nothing of the takeover. It may also be
-// paused with replies on their way, and its successor may hand the volume on at once.
+// The old holder keeps a minority with a replica to itself, and hears nothing of the takeover. It
+// may also be paused with replies on their way, and its successor may hand the volume on at once.
 void FaultInjector::force_partitioned_takeover() {
   TrackedVolume& volume = choose_volume();
   const std::vector<LeaseSession*> holders = cluster_.list_holders(volume);
@@ -349,14 +351,17 @@ void FaultInjector::force_partitioned_takeover() {
 void FaultInjector::take_over_across_partition(TrackedVolume& volume, HostId old_host) {
   if (cluster_.find_record(volume) == nullptr) return;  // A rollback has deleted it meanwhile.
   const controller::StripeRecord& stripe = cluster_.get_record(volume).stripes.front();
-  const HostId node =
-      cluster_.get_store_node(stripe.members[random_.draw_below(2)].store_id).get_host();
+  const std::uint32_t copy_count = stripe.get_layout().get_copy_count();
+  SlotSet kept_slots{static_cast<std::uint32_t>(random_.draw_below(copy_count))};
+  while (kept_slots.size() + 1 < copy_count)
+    kept_slots.insert(random_.draw_below(stripe.members.size()));
+  std::vector<HostId> kept_hosts{old_host};
+  for (const std::uint32_t slot : kept_slots)
+    kept_hosts.push_back(cluster_.get_store_node(stripe.members[slot].store_id).get_host());
   std::vector<HostId> other_hosts = cluster_.list_hosts();
-  std::erase(other_hosts, old_host);
-  std::erase(other_hosts, node);
+  for (const HostId host : kept_hosts) std::erase(other_hosts, host);
   const Duration duration = draw_fault_duration() + random_.draw_from({0ms, 400ms, 400ms});
-  block_hosts(old_host, other_hosts, duration);
-  block_hosts(node, other_hosts, duration);
+  for (const HostId host : kept_hosts) block_hosts(host, other_hosts, duration);
 
   std::deque<SimulatedClient>& clients = cluster_.get_clients();
   const auto old_client = std::ranges::find(clients, old_host, &SimulatedClient::get_host);

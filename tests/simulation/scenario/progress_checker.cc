@@ -6,7 +6,6 @@
 #include "control_plane/controller/logic/placement/capacity.h"
 #include "control_plane/controller/logic/repair/replacement.h"
 #include "simulation/cluster/observed_store.h"
-#include "support/witness_slot.h"
 
 namespace keel::simulation {
 namespace {
@@ -31,7 +30,7 @@ bool has_lost_destination(const controller::Context& logic, const controller::St
 // Returns whether a member must leave its store, has lost its destination, and fits no other store.
 bool lacks_destination(const controller::Context& logic, const controller::VolumeRecord& record) {
   for (std::size_t index = 0; index < record.stripes.size(); ++index) {
-    for (const std::uint32_t slot : kTwoCopies.get_members()) {
+    for (const std::uint32_t slot : record.get_layout().get_members()) {
       const controller::Member& member = record.stripes[index].members[slot];
       const controller::StoreEntry& store = logic.state.get_store(member.store_id);
       if (!has_lost_destination(logic, record.stripes[index], member) ||
@@ -182,9 +181,9 @@ bool ProgressChecker::is_redundant(const TrackedVolume& volume) const {
   const bool is_attached = record.lease.holder_kind == controller::HolderKind::kClient;
   for (const controller::StripeRecord& stripe : record.stripes) {
     if (!stripe.is_clean || stripe.candidate || stripe.has_destination()) return false;
-    for (const std::uint32_t slot : kTwoCopies.get_members()) {
+    for (const std::uint32_t slot : stripe.get_layout().get_members()) {
       const controller::Member& member = stripe.members[slot];
-      if (!is_member_settled(member, slot == kWitnessSlot)) return false;
+      if (!is_member_settled(member, stripe.get_layout().is_witness(slot))) return false;
       // Even an idle holder must open a restarted member, which may have been rolled back.
       if (is_attached &&
           !cluster_.get_store_node(member.store_id).is_member_confirmed(member.member_id)) {

@@ -42,7 +42,7 @@ class Run {
     if (context_.random.draw_chance(0.15) && !scenario_.has_small_stores &&
         !scenario_.has_bit_rot) {
       if (!restore_database()) return;
-    } else if (context_.random.draw_chance(0.35) && !check_service_without_one_node()) {
+    } else if (context_.random.draw_chance(0.35) && !check_service_without_minority()) {
       return;
     } else if (context_.random.draw_chance(0.25)) {
       lose_power_and_last_writes();
@@ -51,7 +51,7 @@ class Run {
     const bool is_service_first = scenario_.has_small_stores || context_.random.draw_chance(0.7);
     if (is_service_first && !progress_checker_.check_service()) return;
     if (!check_redundancy() || (!is_service_first && !progress_checker_.check_service())) return;
-    if (context_.random.draw_chance(0.15)) check_takeover_without_one_node();
+    if (context_.random.draw_chance(0.15)) check_takeover_without_minority();
   }
 
  private:
@@ -67,7 +67,7 @@ class Run {
     volume.may_run_out_of_space = scenario_.has_small_stores;
     volume.on_acknowledgement = [this, &volume](const HistoryChecker::Operation& write) {
       if (context_.random.draw_chance(scenario_.durability_check_probability)) {
-        disk_checker_.check_two_copies(volume, write);
+        disk_checker_.check_copies(volume, write);
       }
     };
     cluster_.get_clients().front().create_session(volume).request_lease();
@@ -172,12 +172,26 @@ class Run {
     }
   }
 
-  // A write waits for a full witness, so small stores are not required to serve without a node.
-  bool check_service_without_one_node() {
+  // Returns up to one node fewer than the volumes have copies, within the fault model. A write
+  // waits for a full witness, so small stores are not required to serve without a node.
+  std::set<HostId> draw_dispensable_hosts() {
     std::deque<SimulatedNode>& nodes = cluster_.get_nodes();
-    SimulatedNode& node = nodes[context_.random.draw_below(nodes.size())];
-    if (scenario_.has_small_stores || !disk_faults_.can_lose(node)) return true;
-    node.crash(context_.random.draw_from({CrashKind::kKill, CrashKind::kPowerLoss}));
+    std::set<HostId> hosts;
+    for (std::uint32_t count = 1; count < scenario_.cluster.layout.get_copy_count(); ++count) {
+      const SimulatedNode& node = nodes[context_.random.draw_below(nodes.size())];
+      if (!scenario_.has_small_stores && disk_faults_.can_lose(node, hosts))
+        hosts.insert(node.get_host());
+    }
+    return hosts;
+  }
+
+  bool check_service_without_minority() {
+    std::deque<SimulatedNode>& nodes = cluster_.get_nodes();
+    const std::set<HostId> hosts = draw_dispensable_hosts();
+    if (hosts.empty()) return true;
+    for (const HostId host : hosts)
+      nodes[to_integer(host)].crash(
+          context_.random.draw_from({CrashKind::kKill, CrashKind::kPowerLoss}));
     // A takeover waits for the node if no holder has confirmed another member since its restart.
     cluster_.set_abandonment_allowed(true);
     // The snapshot comes first, because it must not depend on requests to its volume.
@@ -185,17 +199,19 @@ class Run {
     if (reader != nullptr && !progress_checker_.check_reads(*reader)) return false;
     if (!progress_checker_.check_service()) return false;
     cluster_.set_abandonment_allowed(false);
-    context_.record_probe(Probe::kDegradedProgress, node.get_host());
-    node.start();
+    context_.record_probe(
+        hosts.size() == 1 ? Probe::kDegradedProgress : Probe::kDoublyDegradedProgress,
+        *hosts.begin());
+    for (const HostId host : hosts) nodes[to_integer(host)].start();
     return true;
   }
 
-  // Once the cluster has recovered, no takeover waits for one absent node.
-  void check_takeover_without_one_node() {
-    std::deque<SimulatedNode>& nodes = cluster_.get_nodes();
-    SimulatedNode& node = nodes[context_.random.draw_below(nodes.size())];
-    if (scenario_.has_small_stores || !disk_faults_.can_lose(node)) return;
-    node.crash(CrashKind::kPowerLoss);
+  // Once the cluster has recovered, no takeover waits for an absent minority.
+  void check_takeover_without_minority() {
+    const std::set<HostId> hosts = draw_dispensable_hosts();
+    if (hosts.empty()) return;
+    for (const HostId host : hosts)
+      cluster_.get_nodes()[to_integer(host)].crash(CrashKind::kPowerLoss);
     for (SimulatedClient& client : cluster_.get_clients()) client.crash(CrashKind::kPowerLoss);
     progress_checker_.check_service();
   }
@@ -215,9 +231,9 @@ class Run {
 
 }  // namespace
 
-RunResult run_seed(std::uint64_t seed, TraceSink trace_sink) {
+RunResult run_seed(std::uint64_t seed, TraceSink trace_sink, QuorumLayout layout) {
   Context context{Random{seed}.draw(), std::move(trace_sink)};
-  Scenario scenario = draw_scenario(context.random);
+  Scenario scenario = draw_scenario(context.random, layout);
   // With the default, stores of this size would use no journal.
   if (seed % 4 != 0) scenario.cluster.node.store.journal_threshold = 1;
   context.clock_drift_ppm = scenario.clock_drift_ppm;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "common/model/quorum.h"
 #include "simulation/cluster/context.h"
 
 namespace keel::simulation {
@@ -18,7 +19,7 @@ struct RunResult {
 };
 
 // Runs the scenario that `seed` selects: a period of faults, and then the checks of progress. The
-// result and the trace depend on nothing but `seed`.
-RunResult run_seed(std::uint64_t seed, TraceSink trace_sink = {});
+// result and the trace depend on nothing but `seed` and `layout`.
+RunResult run_seed(std::uint64_t seed, TraceSink trace_sink = {}, QuorumLayout layout = kTwoCopies);
 
 }  // namespace keel::simulation

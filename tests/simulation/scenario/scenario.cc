@@ -15,7 +15,7 @@ LatencyModel draw_latency(Random& random) {
 
 void draw_nodes(Random& random, Scenario& scenario) {
   ClusterOptions& cluster = scenario.cluster;
-  cluster.node_count = random.draw_from({3, 3, 4, 4, 5});
+  cluster.node_count = cluster.layout.get_member_count() + random.draw_from({0, 0, 1, 1, 2});
   cluster.disk_bytes = random.draw_from({0, 64, 1024}) * kBlockBytes;
   NodeOptions& node = cluster.node;
   node.store.log_bytes = random.draw_from({4, 16, 16, 64}) * kBlockBytes;
@@ -121,8 +121,9 @@ void add_idle_periods(Scenario& scenario) {
 
 }  // namespace
 
-Scenario draw_scenario(Random& random) {
+Scenario draw_scenario(Random& random, QuorumLayout layout) {
   Scenario scenario;
+  scenario.cluster.layout = layout;
   scenario.has_bit_rot = random.draw_chance(0.12);
   scenario.has_old_data = scenario.has_bit_rot || random.draw_chance(0.2);
   draw_nodes(random, scenario);

@@ -50,6 +50,6 @@ struct Scenario {
   double durability_check_probability = 0;
 };
 
-Scenario draw_scenario(Random& random);
+Scenario draw_scenario(Random& random, QuorumLayout layout);
 
 }  // namespace keel::simulation

@@ -45,7 +45,8 @@ bool SnapshotWorkload::check_redundancy() {
   return cluster_.expect_progress("the replicas have exactly the kept snapshots", [&] {
     update_snapshots();
     const auto is_redundant = [&](TrackedSnapshot& snapshot) {
-      return snapshot.completion_time && check_copies(snapshot) == 2;
+      return snapshot.completion_time &&
+             check_copies(snapshot) == scenario_.cluster.layout.get_copy_count();
     };
     return std::ranges::none_of(cluster_.get_nodes(),
                                 [&](const auto& node) { return has_deleted_snapshot(node); }) &&
@@ -140,7 +141,7 @@ const controller::SnapshotRecord* SnapshotWorkload::find_record(
 std::size_t SnapshotWorkload::check_copies(TrackedSnapshot& snapshot) {
   const auto copies = disk_checker_.read_snapshot(snapshot.volume, *find_record(snapshot));
   snapshot.contents.resize(copies.size());
-  std::size_t copy_count = 2;
+  std::size_t copy_count = scenario_.cluster.layout.get_copy_count();
   for (std::size_t index = 0; index < copies.size(); ++index) {
     copy_count = std::min(copy_count, copies[index].size());
     for (const ContentId content_id : copies[index]) {

@@ -7,4 +7,8 @@ else()
   set(seed_count 2000)
 endif()
 add_test(NAME Simulator.RandomSchedules COMMAND keel_simulator --count ${seed_count} --jobs 4)
-set_tests_properties(Simulator.RandomSchedules PROPERTIES TIMEOUT 600 PROCESSORS 4 LABELS simulation)
+math(EXPR three_copy_seed_count "${seed_count} / 2")
+add_test(NAME Simulator.ThreeCopies
+         COMMAND keel_simulator --copies 3 --count ${three_copy_seed_count} --jobs 4)
+set_tests_properties(Simulator.RandomSchedules Simulator.ThreeCopies
+                     PROPERTIES TIMEOUT 600 PROCESSORS 4 LABELS simulation)

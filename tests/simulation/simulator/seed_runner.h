@@ -12,6 +12,7 @@ struct SeedRange {
   std::uint64_t first_seed = 0;
   std::uint64_t seed_count = 1;
   unsigned job_count = 1;
+  std::uint32_t copy_count = 2;
   // No further seed starts after this many have failed.
   std::uint64_t failure_count_max = 20;
 };

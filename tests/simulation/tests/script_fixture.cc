@@ -6,7 +6,6 @@
 
 #include "control_plane/controller/logic/restore/restore.h"
 #include "simulation/world/map_pages.h"
-#include "support/witness_slot.h"
 
 namespace keel::simulation {
 namespace {
@@ -20,16 +19,19 @@ TraceSink make_trace_sink() {
 
 ClusterOptions make_options(const ScriptOptions& script) {
   ClusterOptions options;
-  options.node_count = 4;
+  options.layout = script.layout;
+  options.node_count = script.layout.get_member_count() + 1;
   options.node.heartbeat_interval = script.heartbeat_interval;
   options.node.shard.scrub_interval = script.scrub_interval;
   options.policy.node_timeout = 25 * script.heartbeat_interval;
   return options;
 }
 
-SimulatedNode& find_spare_node(Cluster& cluster, std::initializer_list<SimulatedNode*> used_nodes) {
+SimulatedNode& find_spare_node(Cluster& cluster, const controller::StripeRecord& stripe) {
   return *std::ranges::find_if(cluster.get_nodes(), [&](const SimulatedNode& node) {
-    return std::ranges::count(used_nodes, &node) == 0;
+    return std::ranges::none_of(stripe.members, [&](const controller::Member& member) {
+      return &cluster.get_store_node(member.store_id) == &node;
+    });
   });
 }
 
@@ -42,15 +44,15 @@ ScriptFixture::ScriptFixture(const ScriptOptions& options)
                                       .reservation_iops = options.reservation_iops,
                                       .stripe_count = 1},
                                      {kAdded + 1, 1, kAdded + 1, context_.random})),
-      a_(cluster_.get_store_node(get_stripe().members[0].store_id)),
-      b_(cluster_.get_store_node(get_stripe().members[1].store_id)),
-      w_(cluster_.get_store_node(get_stripe().members[kWitnessSlot].store_id)),
-      c_(find_spare_node(cluster_, {&a_, &b_, &w_})),
+      a_(get_slot_node(0)),
+      b_(get_slot_node(1)),
+      w_(get_slot_node(options.layout.get_witnesses().front())),
+      c_(find_spare_node(cluster_, get_stripe())),
       h1_(cluster_.get_clients()[0]),
       h2_(cluster_.get_clients()[1]),
       h3_(cluster_.get_clients()[2]) {
   volume_.on_acknowledgement = [this](const HistoryChecker::Operation& write) {
-    disk_checker_.check_two_copies(volume_, write);
+    disk_checker_.check_copies(volume_, write);
   };
 }
 

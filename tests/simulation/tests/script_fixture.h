@@ -13,6 +13,7 @@ struct ScriptOptions {
   Duration heartbeat_interval = 200ms;
   Duration scrub_interval{};
   std::uint64_t reservation_iops = 0;  // Without one, no bypass changes a schedule.
+  QuorumLayout layout = kTwoCopies;    // With three copies, W is the first witness.
 };
 
 // One stripe with the replicas A and B and the witness W, a spare node C, and the hosts of three
@@ -67,6 +68,10 @@ class ScriptFixture : public testing::Test {
   static store::MemberStore& get_member(const SimulatedNode& node);
   const controller::StripeRecord& get_stripe() const {
     return cluster_.get_record(volume_).stripes.front();
+  }
+
+  SimulatedNode& get_slot_node(std::uint32_t slot) {
+    return cluster_.get_store_node(get_stripe().members[slot].store_id);
   }
 
   Context context_;

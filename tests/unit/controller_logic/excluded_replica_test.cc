@@ -36,7 +36,7 @@ class ExcludedReplicaTest : public PlannerTest, public testing::WithParamInterfa
     send_report(report, state.get_revision());
     send_report(make_clean_report(lease_, ++report_number), state.get_revision());
     EXPECT_NE(get_node_index(get_stripe().members[slot].store_id), node_indexes_[slot]);
-    expect_three_domains(state.get_volume("a"));
+    expect_distinct_domains(state.get_volume("a"));
   }
 
   wire::Lease lease_;

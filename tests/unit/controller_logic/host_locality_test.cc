@@ -31,7 +31,7 @@ class HostLocalityTest : public PlannerTest {
   std::set<StoreId> list_host_stores(const std::string& host_name) const {
     std::set<StoreId> store_ids;
     for (const VolumeRecord* volume : list_assigned_volumes(state, host_name)) {
-      expect_three_domains(*volume);
+      expect_distinct_domains(*volume);
       for (const StripeRecord& stripe : volume->stripes)
         for (const Member& member : stripe.members) store_ids.insert(member.store_id);
     }

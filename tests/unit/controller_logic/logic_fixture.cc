@@ -94,12 +94,12 @@ void LogicTest::detach_volume(const wire::LeaseReport& report) {
   execute_plan([&](const Context& context) { return plan_detach(context, report); });
 }
 
-void LogicTest::expect_three_domains(const VolumeRecord& volume) const {
+void LogicTest::expect_distinct_domains(const VolumeRecord& volume) const {
   for (const StripeRecord& stripe : volume.stripes) {
     std::set<std::string> domains;
     for (const Member& member : stripe.members)
       domains.insert(state.get_store(member.store_id).failure_domain);
-    EXPECT_EQ(domains.size(), 3) << "volume " << volume.name;
+    EXPECT_EQ(domains.size(), stripe.members.size()) << "volume " << volume.name;
   }
 }
 

@@ -62,7 +62,7 @@ class LogicTest : public testing::Test {
   void detach_volume(const wire::LeaseReport& report);
 
   api::ClusterStatus get_status() { return get_cluster_status(get_context()); }
-  void expect_three_domains(const VolumeRecord& volume) const;
+  void expect_distinct_domains(const VolumeRecord& volume) const;
 
   Policy policy;
   wire::ClusterSecret cluster_secret{1, 2, 3};

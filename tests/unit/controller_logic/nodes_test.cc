@@ -152,7 +152,7 @@ TEST_F(LogicTest, NewClusterIsHealthyAndAdmitsVolumesOnceThreeNodesHaveStores) {
   ++blank_node.heartbeat_number;
   execute_plan([&](const Context& context) { return plan_heartbeat(context, blank_node); });
   EXPECT_TRUE(get_status().is_healthy);
-  expect_three_domains(create_small_volume("a"));
+  expect_distinct_domains(create_small_volume("a"));
 }
 
 TEST_F(NodesTest, QuarantinedStoreIsFormattedOnlyAfterHeartbeatsOfBothOtherMembers) {

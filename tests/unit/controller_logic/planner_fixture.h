@@ -41,7 +41,7 @@ class PlannerTest : public LogicTest {
     for (int round = 0; round < 100 && !is_done(); ++round)
       for (const wire::Lease& lease : run_planner(1s)) finish_repair(lease);
     EXPECT_TRUE(is_done());
-    for (const auto& [name, volume] : state.get_volumes()) expect_three_domains(*volume);
+    for (const auto& [name, volume] : state.get_volumes()) expect_distinct_domains(*volume);
   }
 
   void expect_bookings_within_capacity() {

@@ -41,7 +41,7 @@ class RebalancerTest : public PlannerTest {
           move_count += grant.capability.has_candidate();
         if (has_repair_work(get_context(), *state.find_volume(lease.volume_id)))
           finish_repair(lease);
-        expect_three_domains(*state.find_volume(lease.volume_id));
+        expect_distinct_domains(*state.find_volume(lease.volume_id));
       }
     }
     return move_count;

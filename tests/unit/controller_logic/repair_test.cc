@@ -289,7 +289,6 @@ TEST_F(RepairTest, SilentHolderOfACleanVolumeKeepsItsLease) {
   add_nodes(3);
   create_small_volume("a");
   attach_volume();
-  restart_node(0);
   run_planner(5min);
   EXPECT_EQ(get_holder_kind(), HolderKind::kClient);
   EXPECT_TRUE(get_status().is_healthy);

@@ -267,7 +267,7 @@ TEST_F(SnapshotTest, TenantHasAQuotaAndSeesOnlyItsOwnSnapshots) {
 TEST_F(SnapshotTest, CloneStartsBesideItsParentAndOutlivesIt) {
   take_snapshot("first");
   EXPECT_ERROR(create_clone({.name = "clone", .size_bytes = 512}), kInvalidArgument, "size_bytes");
-  expect_three_domains(create_clone());
+  expect_distinct_domains(create_clone());
   EXPECT_EQ(list_store_ids("clone"), list_store_ids("a"));
   for (const wire::Lease& repair : run_planner(1min)) finish_repair(repair);
   EXPECT_EQ(list_store_ids("clone"), list_store_ids("a")) << "rebalancing duplicates blocks";
@@ -291,7 +291,7 @@ TEST_F(SnapshotTest, CloneKeepsItsParentsWitnessUnlessThatIsDown) {
 
   silent_nodes.insert(get_node_index(get_stripe().members[kWitnessSlot].store_id));
   advance_time(policy.node_timeout);
-  expect_three_domains(create_clone({.name = "second"}));
+  expect_distinct_domains(create_clone({.name = "second"}));
   EXPECT_TRUE(get_context().is_live(get_stripe("second").members[kWitnessSlot]));
 }
 
@@ -320,7 +320,7 @@ TEST_F(SnapshotTest, CloneIsRefusedUntilBothReplicasOfEveryStripeHaveTheSnapshot
   report.stripes[1].is_clean = false;
   report.stripes[1].excluded_slots = {0};
   send_report(report);
-  EXPECT_ERROR(create_clone(), kBusy, "both replicas");
+  EXPECT_ERROR(create_clone(), kBusy, "all replicas");
   EXPECT_TRUE(attach_volume("a@first").is_read_only());
 
   report = make_clean_report(lease, ++report_number);
@@ -335,7 +335,7 @@ TEST_F(SnapshotTest, CloneIsRefusedUntilALostReplicaIsReplaced) {
   wire::LeaseReport report = make_clean_report(lease, ++report_number);
   report.stripes[0].lost_member_ids = {get_stripe().members[1].member_id};
   detach_volume(report);
-  EXPECT_ERROR(create_clone(), kBusy, "both replicas");
+  EXPECT_ERROR(create_clone(), kBusy, "all replicas");
   repair_until([&] { return !get_stripe().members[1].is_lost; });
   create_clone();
 }
@@ -623,7 +623,7 @@ TEST_F(RollbackTest, WaitsUntilBothReplicasHaveTheSnapshot) {
   report.report_number = ++report_number;
   report.is_releasable = true;
   detach_volume(report);
-  EXPECT_ERROR(execute_rollback(make_request("third")), kBusy, "both replicas");
+  EXPECT_ERROR(execute_rollback(make_request("third")), kBusy, "all replicas");
 
   lease = attach_volume();
   release_lease();

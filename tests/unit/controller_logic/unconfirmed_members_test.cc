@@ -78,6 +78,15 @@ TEST_F(UnconfirmedMemberTest, LeaderConfirmsTheMemberOfASilentHolder) {
   EXPECT_EQ(state.get_volume("a").lease.get_attachment_holder(), "host");
 }
 
+TEST_F(UnconfirmedMemberTest, HolderThatReachesOnlyTheShardsKeepsItsLease) {
+  restart_node(get_slot_node(2));
+  nodes[get_slot_node(0)].stores[0].statistics.holder_silences = {
+      {state.get_volume("a").volume_id, 100}};
+  EXPECT_TRUE(run_planner(5min).empty());
+  EXPECT_EQ(state.get_volume("a").lease.holder_kind, HolderKind::kClient);
+  expect_unconfirmed();
+}
+
 TEST_F(UnconfirmedMemberTest, LeaderTakesNoLeaseWhoseTakeoverWouldWait) {
   restart_node(get_slot_node(2));
   silent_nodes = {get_slot_node(0)};

@@ -178,7 +178,7 @@ TEST_F(VolumeUpdateTest, IncreaseThatNeedsOtherStoresIsGrantedAfterTheMoves) {
               1000);
     run_planner();
     finish_repair(build_lease(get_context(), state.get_volume("a")));
-    expect_three_domains(state.get_volume("a"));
+    expect_distinct_domains(state.get_volume("a"));
   }
   EXPECT_EQ(get_info().qos.reservation_iops, 100'000);
   expect_bookings_within_capacity();

@@ -113,7 +113,7 @@ TEST_F(VolumesTest, RunningNodeReceivesOnlyTheChangesOfItsMembers) {
 TEST_F(VolumesTest, MainJobFitsAndIsBalanced) {
   for (int index = 0; index < 300; ++index) {
     const char* tier = index < 255 ? "standard" : index < 294 ? "performance" : "premium";
-    expect_three_domains(create_volume(
+    expect_distinct_domains(create_volume(
         {.name = std::to_string(index), .size_bytes = kGiB, .tier = tier, .stripe_count = 4}));
   }
   for (int index = 300; index < 308; ++index)
@@ -204,7 +204,7 @@ TEST_F(VolumesTest, SpaceIsOvercommittedOnlyOnRequest) {
   fill_cluster({"b", 32 * kGiB});
   EXPECT_NEAR(state.get_volumes().size(), 87, 2);
   policy.space_overcommit = std::numeric_limits<double>::infinity();
-  expect_three_domains(create_volume({"c", 16384 * kGiB}));
+  expect_distinct_domains(create_volume({"c", 16384 * kGiB}));
 }
 
 TEST_F(VolumesTest, FullClusterHasRoomForEveryWriteWithAnyOneNodeDown) {
@@ -236,7 +236,7 @@ TEST_F(VolumesTest, ConcurrentCreationsCannotBookTheSameCapacity) {
 TEST_F(VolumesTest, CreationNeedsThreeLiveFailureDomains) {
   silent_nodes = {0};
   advance_time(policy.node_timeout);
-  expect_three_domains(create_small_volume("a", 8));
+  expect_distinct_domains(create_small_volume("a", 8));
   EXPECT_EQ(state.count_members(state.get_node("node-0").record), 0);
 
   silent_nodes = {0, 1};
@@ -253,7 +253,7 @@ TEST_F(LogicTest, RacksAreFailureDomainsAndStripesAreSpread) {
     nodes.back().failure_domain = fmt::format("rack-{}", index % 4);
     send_heartbeat(index);
   }
-  expect_three_domains(create_small_volume("a", 32));
+  expect_distinct_domains(create_small_volume("a", 32));
   for (const StoreId store_id : state.get_store_ids())
     EXPECT_LE(state.get_store(store_id).booking.get_replica_count(), 1);
 }

@@ -171,7 +171,7 @@ class RequestReplay {
                         .volume_id = request.snapshot_volume_id,
                         .snapshot_id = request.snapshot_id,
                         .family_id = volume.get_family_id()};
-    successor.stripes.resize(volume.stripes.size());
+    successor.stripes.assign(volume.stripes.size(), make_stripe(volume.get_layout()));
     for (StripeRecord& stripe : successor.stripes)
       for (Member& member : stripe.members) member = make_missing_member(MemberId{random_() | 1});
     if (volume.size_bytes < successor.size_bytes)

@@ -44,6 +44,7 @@ api::MeteredVolumePage list_metered_volumes(const Context& context, const PageRe
                             .tenant = volume->tenant,
                             .volume_id = volume->volume_id,
                             .tier = volume->tier.name,
+                            .copy_count = volume->get_layout().get_copy_count(),
                             .size_bytes = volume->size_bytes,
                             .reservation_iops = volume->qos.reservation_iops,
                             .allocated_bytes = sum_allocated_bytes(context.state, *volume),

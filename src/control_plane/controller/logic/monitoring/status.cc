@@ -245,6 +245,7 @@ api::VolumeInfo summarize_volume(const Context& context, const VolumeRecord& vol
                        .qos = volume.get_granted_qos(),
                        .p99_budget_us = volume.tier.p99_budget_us,
                        .stripe_count = static_cast<std::uint32_t>(volume.stripes.size()),
+                       .copy_count = volume.get_layout().get_copy_count(),
                        .is_held_for_repair = volume.lease.holder_kind == HolderKind::kRepair,
                        .lease_epoch = volume.lease.epoch,
                        .overrides = volume.overrides};

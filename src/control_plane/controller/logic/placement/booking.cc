@@ -31,6 +31,7 @@ std::uint64_t get_snapshot_bytes(const VolumeRecord& volume, const StripeRecord&
 Demand get_demand_for_size(const VolumeRecord& volume, const StripeRecord& stripe,
                            std::uint32_t slot, std::uint64_t size_bytes) {
   if (volume.is_reader) return {.is_witness = stripe.get_layout().is_witness(slot)};
+  const bool survives_two_failures = stripe.get_layout() == kThreeCopies;
   const std::uint64_t stripe_count = volume.stripes.size();
   const std::uint64_t base_iops = divide_rounding_up(volume.qos.reservation_iops, stripe_count);
   const std::uint64_t data_bytes = get_stripe_block_count(size_bytes, volume) * kBlockBytes;
@@ -40,11 +41,13 @@ Demand get_demand_for_size(const VolumeRecord& volume, const StripeRecord& strip
   if (stripe.get_layout().is_witness(slot)) {
     const std::uint64_t quota_bytes = stripe_bytes / shard::kWitnessQuotaDivisor;
     return {.is_witness = true,
+            .survives_two_failures = survives_two_failures,
             .base_iops = base_iops,
             .bytes = quota_bytes + reserved_bytes,
             .failover_bytes = stripe_bytes + snapshot_bytes - quota_bytes};
   }
-  return {.base_iops = base_iops,
+  return {.survives_two_failures = survives_two_failures,
+          .base_iops = base_iops,
           .shifted_iops = volume.qos.reservation_iops - base_iops,
           .bytes = stripe_bytes + snapshot_bytes + reserved_bytes};
 }
@@ -66,12 +69,13 @@ std::uint64_t get_pending_bytes(const VolumeRecord& volume, const StripeRecord& 
          get_demand_for_size(volume, stripe, slot, granted_size_bytes).bytes;
 }
 
-void FailoverLoads::set_factors(std::uint64_t replica_factor, std::uint64_t witness_factor) {
+void DomainLoads::set_factors(std::uint64_t replica_factor, std::uint64_t witness_factor) {
   factors_ = {replica_factor, witness_factor};
   update_maximum();
 }
 
-void FailoverLoads::add_load(const Demand& demand, std::uint64_t amount) {
+void DomainLoads::add_load(const Demand& demand, std::uint64_t amount) {
+  if (!demand.is_booked) total_amounts_[demand.is_witness] += amount;
   for (const DomainId domain : demand.replica_domains) {
     RolePair& amounts = amounts_[domain];
     amounts[demand.is_witness] += amount;
@@ -79,7 +83,8 @@ void FailoverLoads::add_load(const Demand& demand, std::uint64_t amount) {
   }
 }
 
-void FailoverLoads::remove_load(const Demand& demand, std::uint64_t amount) {
+void DomainLoads::remove_load(const Demand& demand, std::uint64_t amount) {
+  total_amounts_[demand.is_witness] -= amount;
   const bool was_maximum = get_maximum(demand.replica_domains) == maximum_;
   for (const DomainId domain : demand.replica_domains) {
     RolePair& amounts = amounts_[domain];
@@ -89,23 +94,36 @@ void FailoverLoads::remove_load(const Demand& demand, std::uint64_t amount) {
   if (was_maximum) update_maximum();
 }
 
-std::uint64_t FailoverLoads::get_maximum(const DomainList& domains) const {
+std::uint64_t DomainLoads::get_maximum(const DomainList& domains) const {
   std::uint64_t maximum = 0;
+  if (amounts_.empty()) return maximum;
   for (const DomainId domain : domains)
     if (const auto entry = amounts_.find(domain); entry != amounts_.end())
       maximum = std::max(maximum, get_load(entry->second));
   return maximum;
 }
 
-std::uint64_t FailoverLoads::get_maximum_with(const Demand& demand, std::uint64_t amount) const {
+std::uint64_t DomainLoads::get_maximum_with(const Demand& demand, std::uint64_t amount) const {
   if (amount == 0) return maximum_;
   return std::max(maximum_,
                   get_maximum(demand.replica_domains) + amount * factors_[demand.is_witness]);
 }
 
-void FailoverLoads::update_maximum() {
+std::uint64_t DomainLoads::get_total_with(const Demand& demand, std::uint64_t amount) const {
+  return get_load(total_amounts_) + (demand.is_booked ? 0 : amount * factors_[demand.is_witness]);
+}
+
+void DomainLoads::update_maximum() {
   maximum_ = 0;
   for (const auto& [domain, amounts] : amounts_) maximum_ = std::max(maximum_, get_load(amounts));
+}
+
+// Two domains affect at most twice the load of the worst one, and each member at most once.
+std::uint64_t FailoverLoads::get_maximum_with(const Demand& demand, std::uint64_t amount) const {
+  const std::uint64_t three_copy_amount = demand.survives_two_failures ? amount : 0;
+  return loads_[0].get_maximum_with(demand, amount - three_copy_amount) +
+         std::min(2 * loads_[1].get_maximum_with(demand, three_copy_amount),
+                  loads_[1].get_total_with(demand, three_copy_amount));
 }
 
 void Booking::set_replica_cost_percent(std::uint64_t percent) {

@@ -19,7 +19,9 @@ using DomainList = boost::container::static_vector<DomainId, kMemberCountMax>;
 // What one member needs from its store.
 struct Demand {
   bool is_witness = false;
-  std::uint64_t base_iops = 0;     // The volume's reservation divided by its stripe count.
+  bool survives_two_failures = false;  // Its stripe has three copies.
+  bool is_booked = false;       // It only adds replica_domains to a demand that is booked already.
+  std::uint64_t base_iops = 0;  // The volume's reservation divided by its stripe count.
   std::uint64_t shifted_iops = 0;  // The rest of the reservation, which skew may bring here.
   std::uint64_t bytes = 0;         // Data, or a witness's quota, with metadata and reserves.
   // The failure domains of the stripe's other replicas, and of a candidate for one. When one fails,
@@ -39,7 +41,7 @@ std::uint64_t get_pending_bytes(const VolumeRecord& volume, const StripeRecord& 
                                 std::uint32_t slot);
 
 // How much more a store's members need of one resource after the loss of each failure domain.
-class FailoverLoads {
+class DomainLoads {
  public:
   // Multiplies the amounts of all replicas and of all witnesses.
   void set_factors(std::uint64_t replica_factor, std::uint64_t witness_factor);
@@ -48,6 +50,8 @@ class FailoverLoads {
 
   std::uint64_t get_maximum(const DomainList& domains) const;
   std::uint64_t get_maximum_with(const Demand& demand, std::uint64_t amount) const;
+  // Returns the load after the loss of all domains.
+  std::uint64_t get_total_with(const Demand& demand, std::uint64_t amount) const;
 
  private:
   using RolePair = std::array<std::uint64_t, 2>;  // Indexed by Demand::is_witness.
@@ -58,8 +62,33 @@ class FailoverLoads {
   void update_maximum();
 
   absl::flat_hash_map<DomainId, RolePair> amounts_;
+  RolePair total_amounts_{};
   RolePair factors_{1, 1};
   std::uint64_t maximum_ = 0;
+};
+
+// The same after the loss of one domain for stripes with two copies, and of two for those with
+// three.
+class FailoverLoads {
+ public:
+  void set_factors(std::uint64_t replica_factor, std::uint64_t witness_factor) {
+    for (DomainLoads& loads : loads_) loads.set_factors(replica_factor, witness_factor);
+  }
+  void add_load(const Demand& demand, std::uint64_t amount) {
+    loads_[demand.survives_two_failures].add_load(demand, amount);
+  }
+  void remove_load(const Demand& demand, std::uint64_t amount) {
+    loads_[demand.survives_two_failures].remove_load(demand, amount);
+  }
+
+  // Returns the load after the loss of one of `domains`.
+  std::uint64_t get_maximum(const DomainList& domains) const {
+    return loads_[0].get_maximum(domains) + loads_[1].get_maximum(domains);
+  }
+  std::uint64_t get_maximum_with(const Demand& demand, std::uint64_t amount) const;
+
+ private:
+  std::array<DomainLoads, 2> loads_;  // Indexed by Demand::survives_two_failures.
 };
 
 // The sum of the demands on one store.

@@ -474,6 +474,7 @@ void Placer::visit_added_failovers(const VolumeRecord& volume, const StripeRecor
     Demand demand = context_.state.get_member_demand(volume, stripe, other_slot);
     if (std::ranges::count(demand.replica_domains, store.domain_id) > 0) continue;
     demand.replica_domains = {store.domain_id};
+    demand.is_booked = true;
     visitor(get_target(stripe.members[other_slot].get_final_store_id()), demand);
   }
 }

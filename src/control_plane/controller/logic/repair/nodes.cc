@@ -449,11 +449,19 @@ void check_drain(const ClusterState& state, const NodeRecord& node) {
         !other.stores.empty() && std::ranges::all_of(other.stores, &StoreRecord::is_draining);
     if (other.state == NodeState::kActive && !is_drained) domains.insert(other.failure_domain);
   }
-  if (domains.size() < kTwoCopies.get_member_count() && state.count_members(node) > 0) {
+  std::uint32_t needed_count = kTwoCopies.get_member_count();
+  for (const auto* stores : {&node.stores, &node.former_stores}) {
+    for (const StoreRecord& store : *stores) {
+      for (const auto& [member_id, member] : state.get_store(store.heartbeat.store_id).members)
+        needed_count = std::max(
+            needed_count, state.find_volume(member.volume_id)->get_layout().get_member_count());
+    }
+  }
+  if (domains.size() < needed_count && state.count_members(node) > 0) {
     refuse_node(node.name,
-                fmt::format("cannot be drained: its members need 3 failure domains with an active "
+                fmt::format("cannot be drained: its members need {} failure domains with an active "
                             "shard, and {} would remain; add a node first",
-                            domains.size()));
+                            needed_count, domains.size()));
   }
 }
 

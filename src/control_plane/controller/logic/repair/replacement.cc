@@ -356,10 +356,13 @@ bool has_repair_work(const Context& context, const VolumeRecord& volume) {
 
 bool can_copy(const Context& context, const StripeRecord& stripe) {
   if (stripe.candidate) return can_fill_candidate(context, stripe);
+  // A stale replica can rejoin while one of five members is down.
+  const SlotSet live_slots = context.list_live_slots(stripe);
+  const bool can_rejoin = live_slots.size() > stripe.get_layout().get_copy_count() &&
+                          !(live_slots & stripe.get_quorum().get_excluded_replicas()).empty();
   return (!stripe.is_clean || needs_inspection(context.state, stripe)) &&
          !find_avoided_slot(context.state, stripe) &&
-         absl::c_all_of(stripe.members,
-                        [&](const Member& member) { return context.is_live(member); });
+         (can_rejoin || live_slots == stripe.get_layout().get_members());
 }
 
 }  // namespace keel::controller

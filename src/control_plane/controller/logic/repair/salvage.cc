@@ -24,17 +24,19 @@ std::optional<std::uint32_t> find_surviving_slot(const Context& context,
   return (current_slots.empty() ? slots : current_slots).find_first();
 }
 
-// Only the witnesses are replaced at once. With empty replicas too, the new members would be a
-// majority without the survivor.
+// Only witnesses are replaced at once, and only until a majority exists, which then includes every
+// survivor. That takes at least one, on which a restore relies.
 void replace_lost_members(const Context& context, Placer& placer, VolumeRecord& volume,
                           std::uint32_t stripe_index) {
   StripeRecord& stripe = volume.stripes[stripe_index];
   const QuorumLayout layout = stripe.get_layout();
-  const std::uint32_t surviving_slot = find_surviving_slot(context, stripe).value();
+  const Member survivor = stripe.members[find_surviving_slot(context, stripe).value()];
+  SlotSet lost_slots = stripe.filter_slots(std::bind_front(is_lost, std::cref(context)));
   stripe.candidate.reset();
-  // A witness must avoid only the failure domains of the survivor and of the other witnesses.
-  std::ranges::fill(stripe.members, Member{stripe.members[surviving_slot]});
-  for (const std::uint32_t slot : layout.get_witnesses()) {
+  // A witness need not avoid the failure domains of the lost members.
+  for (const std::uint32_t slot : lost_slots) stripe.members[slot] = survivor;
+  while (layout.is_majority(lost_slots)) {
+    const std::uint32_t slot = (lost_slots & layout.get_witnesses()).front();
     const std::optional<StoreId> store_id =
         placer.place_replacement(volume, stripe_index, slot, /*is_urgent=*/true);
     if (!store_id) {
@@ -44,10 +46,11 @@ void replace_lost_members(const Context& context, Placer& placer, VolumeRecord& 
                               stripe_index, volume.name));
     }
     stripe.members[slot] = {context.generate_id<MemberId>(), *store_id};
+    lost_slots.erase(slot);
   }
-  stripe.excluded_slots = layout.get_replicas().without(surviving_slot);
-  for (const std::uint32_t slot : stripe.excluded_slots)
+  for (const std::uint32_t slot : lost_slots)
     stripe.members[slot] = {context.generate_id<MemberId>(), kMissingStoreId, /*is_lost=*/true};
+  stripe.excluded_slots = lost_slots;
   stripe.is_clean = false;
   stripe.member_progress.clear();
   stripe.confirmed_generations = {};

@@ -195,7 +195,7 @@ void check_offline_shards(const ClusterState& state) {
   if (node == state.get_nodes().end()) return;
   for (const VolumeId volume_id : state.get_unverified_volume_ids()) {
     const VolumeRecord& volume = *state.find_volume(volume_id);
-    if (has_reported_pairs(state, volume)) continue;
+    if (has_reported_quorums(state, volume)) continue;
     const api::OfflineShard& shard = node->second.record.offline_shards.front();
     throw Error(StatusCode::kConflict,
                 fmt::format("volume {} may need an offline shard, such as shard {} of node \"{}\": "

@@ -55,7 +55,8 @@ bool is_rolled_back(const StripeRecord& stripe, const OrphanRecord* member) {
 }
 
 // Returns those of `found` that could be in one stripe group with `chosen`.
-Orphans list_compatible(const ClusterState& state, Orphans found, const Orphans& chosen) {
+Orphans list_compatible(const ClusterState& state, QuorumLayout layout, Orphans found,
+                        const Orphans& chosen) {
   const auto get_domain = [&](const OrphanRecord* member) {
     return state.get_store(member->store_id).domain_id;
   };
@@ -63,7 +64,7 @@ Orphans list_compatible(const ClusterState& state, Orphans found, const Orphans&
   std::erase_if(found, [&](const OrphanRecord* member) {
     return std::ranges::count(chosen, get_domain(member), get_domain) > 0 ||
            std::ranges::count(chosen, is_witness(member), is_witness) ==
-               (is_witness(member) ? 1 : 2);
+               (is_witness(member) ? layout.get_witnesses() : layout.get_replicas()).size();
   });
   return found;
 }
@@ -96,17 +97,23 @@ ViewId get_accepted_view_id(const OrphanRecord* member) {
 // that it discarded may have other writes, which no resync removes, and no member records that.
 //
 // Returns the members with data that are not known to have been members under the newest lease.
-// `stripe` had its members under `recorded_epoch`, and a salvage since would have replaced its
-// witness. A takeover that has abandoned a member keeps the witness, so if the stripe's
+// `stripe` had its members under `recorded_epoch`, and a salvage since would have replaced a
+// witness. A takeover that has abandoned a member keeps the witnesses, so if the stripe's
 // abandoned_members may lack one, `recorded_epoch` is absent and the record proves nothing.
 Orphans list_possibly_discarded(Orphans found, const StripeRecord& stripe,
                                 std::optional<LeaseEpoch> recorded_epoch) {
   LeaseEpoch newest_epoch{};
-  for (const OrphanRecord* member : found) {
+  for (const OrphanRecord* member : found)
     newest_epoch = std::max(newest_epoch, get_epoch(get_accepted_view_id(member)));
-    if (recorded_epoch && get_member_id(member) == stripe.members.back().member_id)
-      recorded_epoch = std::max(*recorded_epoch, get_epoch(member->entry.state.promised_view_id));
+  LeaseEpoch witness_epoch = kLeaseEpochMax;  // All recorded witnesses have promised it.
+  for (const std::uint32_t slot : stripe.get_layout().get_witnesses()) {
+    const auto witness = std::ranges::find(found, stripe.members[slot].member_id, get_member_id);
+    witness_epoch =
+        std::min(witness_epoch, witness == found.end()
+                                    ? LeaseEpoch{}
+                                    : get_epoch((*witness)->entry.state.promised_view_id));
   }
+  if (recorded_epoch) recorded_epoch = std::max(*recorded_epoch, witness_epoch);
   std::erase_if(found, [&](const OrphanRecord* member) {
     const InventoryEntry& entry = member->entry;
     return entry.last_sequence <= entry.record.origin.sequence ||
@@ -126,7 +133,8 @@ bool has_diverged(const Orphans& found, const OrphanRecord* member) {
 }
 
 // Returns a member with every acknowledged write: the one with the highest accepted view. Each such
-// write has two copies, so a member without a store counts only if no other has its settled writes.
+// write has several copies, so a member without a store counts only if no other has its settled
+// writes.
 const OrphanRecord* choose_newest_member(const ClusterState& state, const Orphans& found) {
   Sequence settled_through{};
   for (const OrphanRecord* member : found)
@@ -141,21 +149,22 @@ const OrphanRecord* choose_newest_member(const ClusterState& state, const Orphan
 
 // `found` may include candidates, and former members whose nodes missed their deletion.
 //
-// A takeover may use any two members, so a third is chosen only if the second has every
-// acknowledged write too, and only if no other could be the true one, with which an unknown holder
-// would still have a pair.
-Orphans choose_members(const ClusterState& state, Orphans found, const Orphans& doubtful) {
+// A takeover may use any majority, so more than that are chosen only if each majority has a member
+// with every acknowledged write, and only if no other could be the true one, with which an unknown
+// holder would still have a quorum.
+Orphans choose_members(const ClusterState& state, QuorumLayout layout, Orphans found,
+                       const Orphans& doubtful) {
   if (found.empty()) return {};
   for (const OrphanRecord* member : doubtful)
     if (has_diverged(found, member)) std::erase(found, member);
   const auto is_doubtful = [&](const OrphanRecord* member) {
     return std::ranges::count(doubtful, member) > 0;
   };
-  // An unknown holder goes on writing, so its pair may not look current, and it may then turn to
-  // any of its members. Only the two highest views are certain to be among those.
+  // An unknown holder goes on writing, so its quorum may not look current, and it may then turn to
+  // any of its members. Only the highest views are certain to be among those.
   const bool has_extra_replica = std::ranges::count_if(found, [](const OrphanRecord* member) {
                                    return !member->entry.is_witness();
-                                 }) > 2;
+                                 }) > layout.get_copy_count();
   Orphans chosen{choose_newest_member(state, found)};
   const InventoryEntry& newest = chosen.front()->entry;
   const auto is_current = [&](const OrphanRecord* member) {
@@ -163,9 +172,7 @@ Orphans choose_members(const ClusterState& state, Orphans found, const Orphans& 
            member->entry.last_sequence >= newest.state.settled_through;
   };
 
-  const Orphans partners = list_compatible(state, found, chosen);
-  if (partners.empty()) return chosen;
-  chosen.push_back(std::ranges::max(partners, {}, [&](const OrphanRecord* member) {
+  const auto get_rank = [&](const OrphanRecord* member) {
     const InventoryEntry& entry = member->entry;
     const bool has_delta_base = entry.last_sequence >= newest.state.delta_base;
     const bool can_catch_up = has_delta_base || !newest.is_witness();
@@ -180,15 +187,25 @@ Orphans choose_members(const ClusterState& state, Orphans found, const Orphans& 
                       entry.state.accepted_view_id,
                       entry.state.settled_through,
                       is_beside_origin(state, *member)};
-  }));
-
-  const Orphans others = list_compatible(state, found, chosen);
-  // A write in only one tail may be acknowledged, if the other disk was rolled back unnoticed.
-  if (is_current(chosen.back()) && chosen.back()->entry.last_sequence >= newest.last_sequence &&
-      others.size() == 1 && !is_doubtful(others.front())) {
-    chosen.push_back(others.front());
+  };
+  while (chosen.size() < layout.get_copy_count()) {
+    const Orphans partners = list_compatible(state, layout, found, chosen);
+    if (partners.empty()) return chosen;
+    chosen.push_back(std::ranges::max(partners, {}, get_rank));
   }
-  return chosen;
+
+  // A write in only one tail may be acknowledged, if another disk was rolled back unnoticed.
+  const std::size_t complete_count =
+      1 + std::count_if(chosen.begin() + 1, chosen.end(), [&](const OrphanRecord* member) {
+        return is_current(member) && member->entry.last_sequence >= newest.last_sequence;
+      });
+  Orphans extended = chosen;
+  for (const OrphanRecord* member : list_compatible(state, layout, found, chosen)) {
+    if (is_doubtful(member) || list_compatible(state, layout, {member}, extended).empty())
+      return chosen;
+    extended.push_back(member);
+  }
+  return extended.size() - complete_count < layout.get_copy_count() ? extended : chosen;
 }
 
 // Either answer to the holder's request is safe, so it gets the one that leaves more members.
@@ -280,9 +297,9 @@ bool verify_lease(const Context& context, VolumeRecord& volume) {
 
 }  // namespace
 
-// The view after a pair's includes one of that pair. Without any view, the recorded members must
-// all be there, because two empty ones may be a witness and a candidate.
-bool has_reported_pairs(const ClusterState& state, const VolumeRecord& restored) {
+// The view after a quorum's includes one of that quorum. Without any view, the recorded members
+// must all be there, because two empty ones may be a witness and a candidate.
+bool has_reported_quorums(const ClusterState& state, const VolumeRecord& restored) {
   for (std::uint32_t index = 0; index < restored.stripes.size(); ++index) {
     const StripeRecord& stripe = restored.stripes[index];
     const Orphans found = state.get_orphans().list_stripe_records(restored.volume_id, index);
@@ -290,7 +307,8 @@ bool has_reported_pairs(const ClusterState& state, const VolumeRecord& restored)
     for (const OrphanRecord* member : found)
       view_id = std::max(view_id, get_accepted_view_id(member));
     const bool is_complete = view_id != ViewId{}
-                                 ? std::ranges::count(found, view_id, get_accepted_view_id) >= 2
+                                 ? std::ranges::count(found, view_id, get_accepted_view_id) >=
+                                       stripe.get_layout().get_copy_count()
                                  : list_claimed_members(found, stripe).size() +
                                            list_uncreated_members(state, stripe).size() ==
                                        stripe.members.size();
@@ -309,8 +327,8 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
   api::Allocation granted = volume.get_granted_allocation();
   if (may_have_grown) granted.size_bytes = volume.size_bytes;
   volume.set_granted_allocation(granted);
-  // A holder that was attaching at its claim may have written since the inventories. Any two of its
-  // members have those writes, but a former member that looks equally current does not.
+  // A holder that was attaching at its claim may have written since the inventories. Any majority
+  // of its members has those writes, but a former member that looks equally current does not.
   const bool has_latest_claim =
       restored.provenance == Provenance::kClaim && volume.lease.epoch == restored.lease.epoch;
   std::optional<LeaseEpoch> membership_epoch;
@@ -329,12 +347,14 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
     resolve_swap(found, stripe);
     if (has_latest_claim) found = list_claimed_members(std::move(found), stripe);
     const Orphans doubtful = list_possibly_discarded(found, stripe, membership_epoch);
-    stripe_members.push_back(is_claimed ? found : choose_members(state, found, doubtful));
+    stripe_members.push_back(
+        is_claimed ? found : choose_members(state, stripe.get_layout(), found, doubtful));
   }
   // Without a replica of each stripe, no snapshot can be listed or taken. Nodes keep those above
   // last_snapshot_id.
   if (std::ranges::all_of(stripe_members, [](const Orphans& members) {
-        return members.size() >= 2 || (!members.empty() && !members.front()->entry.is_witness());
+        return std::ranges::any_of(
+            members, [](const OrphanRecord* member) { return !member->entry.is_witness(); });
       })) {
     if (Transaction writes =
             plan_snapshot_correction(state, restored, granted.size_bytes, stripe_members);

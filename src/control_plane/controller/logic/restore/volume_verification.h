@@ -14,7 +14,7 @@ inline Member make_missing_member(MemberId member_id) {
 
 // Returns whether the inventories have both members of each stripe's last pair, so that no other
 // store can have a later write.
-bool has_reported_pairs(const ClusterState& state, const VolumeRecord& restored);
+bool has_reported_quorums(const ClusterState& state, const VolumeRecord& restored);
 
 // Takes a restored volume's members and lease epoch from its holder's claim, or else from the
 // stores' inventories. The result is right if the inventories lack at most one current member of

@@ -61,7 +61,7 @@ void check_replicated(const ClusterState& state, const SnapshotRecord& snapshot)
     if (stripe.replicated_snapshot_id < snapshot.snapshot_id ||
         !(stripe.filter_slots(is_lost) & stripe.get_layout().get_replicas()).empty()) {
       throw Error(StatusCode::kBusy,
-                  fmt::format("snapshot \"{}\" is not known to be on both replicas; clone it when "
+                  fmt::format("snapshot \"{}\" is not known to be on all replicas; clone it when "
                               "`keel volume show` reports its volume as clean",
                               format_snapshot_name(state, snapshot)));
     }

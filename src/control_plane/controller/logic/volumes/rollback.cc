@@ -49,12 +49,11 @@ void check_rollback(const VolumeRecord& volume, const api::RollbackRequest& requ
   }
   // The successor has other members, so its leases fence no holder of this record.
   if (volume.lease.needs_fencing() && can_serve_holder(volume)) {
-    throw Error(
-        StatusCode::kBusy,
-        fmt::format("the previous holder of volume \"{}\" is not fenced yet, which needs two "
-                    "members of each stripe; check `keel volume show`, then repeat the "
-                    "rollback, or clone the snapshot instead",
-                    volume.name));
+    throw Error(StatusCode::kBusy,
+                fmt::format("the previous holder of volume \"{}\" is not fenced yet, which needs a "
+                            "majority of each stripe; check `keel volume show`, then repeat the "
+                            "rollback, or clone the snapshot instead",
+                            volume.name));
   }
   if (volume.is_snapshot_pending) {
     throw Error(StatusCode::kBusy,

@@ -28,6 +28,16 @@ const api::Tier& get_tier(const Policy& policy, const std::string& name) {
       fmt::format("tier \"{}\" does not exist; expected one of {}", name, fmt::join(names, ", ")));
 }
 
+void check_tier_copies(const VolumeRecord& volume, const api::Tier& tier) {
+  const std::uint32_t copy_count = volume.get_layout().get_copy_count();
+  if (tier.copy_count <= copy_count || tier.name == volume.tier.name) return;
+  throw Error(
+      StatusCode::kInvalidArgument,
+      fmt::format("tier \"{}\" has copy_count={}, but volume \"{}\" has copy_count={}, which "
+                  "cannot change; create a volume in that tier and copy the data to it",
+                  tier.name, tier.copy_count, volume.name, copy_count));
+}
+
 void validate_size(std::uint64_t size_bytes) {
   validate_range("size_bytes", size_bytes, api::kSectorBytes, kVolumeBytesMax);
   if (size_bytes % api::kSectorBytes == 0) return;

@@ -9,6 +9,9 @@ namespace keel::controller {
 
 void validate_range(std::string_view parameter, std::uint64_t value, std::uint64_t minimum,
                     std::uint64_t maximum);
+// Throws Error with kInvalidArgument if `tier` promises more copies than `volume` has.
+void check_tier_copies(const VolumeRecord& volume, const api::Tier& tier);
+
 void validate_size(std::uint64_t size_bytes);
 void validate_qos(const qos::Settings& qos);
 

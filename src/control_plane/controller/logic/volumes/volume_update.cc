@@ -56,7 +56,11 @@ void apply_request(const Context& context, const UpdateVolumeRequest& request,
     }
     volume.size_bytes = *request.size_bytes;
   }
-  if (request.tier) volume.tier = get_tier(context.policy, *request.tier);
+  if (request.tier) {
+    const api::Tier& tier = get_tier(context.policy, *request.tier);
+    check_tier_copies(volume, tier);
+    volume.tier = tier;
+  }
   const api::RateOverrides previous_overrides = volume.overrides;
   update_overrides(request, volume.overrides);
   if (volume.overrides != previous_overrides) check_override_permission(context);

@@ -34,6 +34,19 @@ std::uint32_t choose_stripe_count(const ClusterState& state, const VolumeRecord&
        divide_rounding_up(volume.size_bytes, kChunkBytes), kStripeCountMax});
 }
 
+QuorumLayout choose_layout(const Context& context, const api::CreateVolumeRequest& request,
+                           const api::Tier& tier) {
+  const std::uint32_t copy_count = request.copy_count.value_or(tier.copy_count);
+  validate_range("copy_count", copy_count, kCopyCountMin, kCopyCountMax);
+  if (copy_count != tier.copy_count && !context.may_override_rates) {
+    throw Error(StatusCode::kPermissionDenied,
+                fmt::format("only an administrator overrides copy_count={} of tier \"{}\"; choose "
+                            "another tier instead",
+                            tier.copy_count, tier.name));
+  }
+  return QuorumLayout{copy_count};
+}
+
 // Returns the validated record of a new volume, without its members.
 VolumeRecord build_empty_volume(const Context& context, const api::CreateVolumeRequest& request) {
   validate_size(request.size_bytes);
@@ -55,7 +68,7 @@ VolumeRecord build_empty_volume(const Context& context, const api::CreateVolumeR
   const std::uint32_t stripe_count =
       request.stripe_count.value_or(choose_stripe_count(context.state, volume));
   validate_range("stripe_count", stripe_count, 1, kStripeCountMax);
-  volume.stripes.resize(stripe_count);
+  volume.stripes.assign(stripe_count, make_stripe(choose_layout(context, request, volume.tier)));
   return volume;
 }
 
@@ -70,6 +83,12 @@ VolumeRecord build_clone(const Context& context, api::CreateVolumeRequest reques
     throw Error(StatusCode::kInvalidArgument,
                 "a clone has its parent's stripes; omit stripe_count");
   }
+  if (const std::uint32_t copy_count = parent.get_layout().get_copy_count();
+      std::exchange(request.copy_count, std::nullopt).value_or(copy_count) != copy_count) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("a clone has its parent's copy_count={}; omit copy_count", copy_count));
+  }
+  if (request.tier) check_tier_copies(parent, get_tier(context.policy, *request.tier));
   if (!request.tier && context.may_override_rates) {
     const auto inherit_override = [](auto& value, const auto& parent_value) {
       if (!value) value = parent_value;

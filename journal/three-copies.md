@@ -1,0 +1,97 @@
+# Three copies
+
+## The problem
+
+With 400 nodes, two failures at once are routine. With the placer's layout of 30,000 volumes, any two nodes that are down stall
+9.5 volumes on average, and a power loss that leaves 1% of the nodes dead destroys 20. No setting protected against that.
+
+An executable model had compared the layouts. Three replicas and one witness lose nothing but stall, and views of two lose data.
+Three replicas and two witnesses with views of three passed a million schedules. This entry is about turning that into the product.
+
+## One quorum type
+
+The code named a pair by the one slot that it left out, and computed partners as `1 - slot`, in 242 places.
+
+| Option | Result |
+|---|---|
+| A template parameter for the layout | Not built. It doubles the holder's code, and a core serves both kinds of volume |
+| Lists of slots | Not built. They make the holder, the reports and the records larger |
+| Masks: `SlotSet` (1 byte), `QuorumLayout` (1), `Quorum` (2) | Chosen. `Pair` had 8 bytes |
+
+The arrays of links and of the grant grew from four slots to six. In exchange the state of a view change, which a serving holder does
+not need, moved out of the holder. A capability grew from 232 to 264 bytes. A stripe's record keeps three members inline.
+
+**Check.** A refactoring of this size needs more than passing tests. The simulator is deterministic, so the old code was built with a
+capability padded to 264 bytes, which keeps the network's random splits equal. On 6,000 seeds both took exactly 51,113,614 steps.
+
+## The second witness
+
+The model uses views of exactly three. After one failure the view is two replicas and a witness, and the other witness falls behind.
+A second failure then stalls writes until that witness has pulled everything since the first.
+
+| Option | Result |
+|---|---|
+| Sync it only at the second failure | The stall grows with the first outage, and is longest during a rebuild, when a second failure matters most |
+| Forward settled writes to it, as the model does | `Recovery` has one target, and a rebuild needs that. A snapshot also interrupts the forwarding |
+| Put both witnesses into the view | Chosen. A superset of a majority is safe, and it is the same four messages a write |
+
+The price is that a degraded write waits for the slowest of four. It removed more code than it added: a rejoining replica need not
+choose a witness to displace, and a witness that was away rejoins exactly like a replica. `SecondFailureNeedsNoSync` checks it.
+
+## A takeover after a power loss
+
+With two copies, a takeover needs two confirmed members or all three. The literal extension, all five, would make more volumes
+wait after a power loss than today. The rule behind it is that one store which has silently lost its last writes must not lose data.
+Any four members have two in common with the last quorum, so the general rule is *a confirmed majority, or one member more*. With 1%
+of the nodes dead, a stripe then waits with a probability of 0.1% in place of 3%. A write is left out only if two stores have
+lost it and the third is absent.
+
+A first version dropped an unreadable write as soon as too few members could have it. With four promises that is wrong if one of them has
+lost the write silently, so an absent member is awaited unless all others are confirmed. Reasoning found this, and no seed did.
+
+## Admission
+
+A store books what it takes over when the worst failure domain fails. For two domains, the exact figure needs a table of all pairs.
+Twice the worst domain is an upper bound, but with five domains a witness shares three of the other four with its replicas, and it
+would book 1.5 times its stripes. So the booking is the lesser of that and the sum over all members.
+
+Each member counts half of a write against the caps, so only the first two get the flags for that. The shards' reports of shifted
+service are halved instead, or a quorum of four would have a volume demoted for using its reservation.
+
+## The restore and the salvage
+
+A restore chooses a majority by the same ranking as before. It adds the other members only if every majority then has one with all
+writes. A salvage keeps all survivors, and adds empty witnesses only until a majority exists. A first version kept one replica as it does
+with two copies, which would have discarded the newer writes of a surviving witness.
+
+## Tests
+
+`keel_simulator --copies 3` has five to seven nodes. It injects 60% of its faults in pairs, lets two nodes lose data, and checks the
+service with two nodes down. `three_copies.toml` has the mutations, which include those of the model.
+
+## The risk of loss
+
+With 3,200 disks that fail independently at a rate of 1% a year, 32 are lost a year, and each leaves its stripes exposed for 68 minutes.
+A disk has 10.85 TB of replicas and, in the placer's layout, 125 partner disks with two copies and 244 with three.
+
+| Events a year | Two copies | Three copies |
+|---|---|---|
+| A partner fails during the rebuild | 32 × 68 min × 125 × 1% a year = 0.005 | 0.010, and nothing is lost |
+| The last copy has an unreadable bit (10^-17) or fails too | 32 × 10.85 TB × 8 × 10^-17 = 0.028 | 0.010 × 8.4 × 10^-6 |
+| Loss | 0.033 | 8.5 × 10^-8 |
+
+Correlated failures dominate both. The loss of 4 of 400 nodes at once destroys 20 of 30,000 volumes with two copies, and 0.1 with three.
+
+## What remains
+
+- **`keel volume update --copies`** does not exist. A conversion changes the size of a majority, so it needs joint views of both layouts,
+  and `Quorum` has one layout. Until then, a clone keeps its parent's copies, and a change to a tier with more is refused.
+- The million seeds, the independent promise check with pairs of faults under load, and the main job with two nodes killed.
+- One member of a stripe at a time may be in maintenance, and a drain waits while another member is down. Two would be safe.
+- A stripe rebuilds two lost replicas one after the other. The controller assumes that the first intact replica is the source, while the
+  holder takes the first in its quorum, so `rebuilds_per_store` may count a copy at the wrong source.
+- If two stale replicas cannot store their syncs, reads wait and are not combined.
+- A full witness that the quorum needs is not exchanged for the other one, unless that is already current.
+- `reservable_iops` in the status assumes two copies, and a quota counts a volume's size whatever its copies.
+- With two copies, a holder does not yet replace a lost witness inside its view, the wait after a power loss is unchanged, and so
+  are the speed and order of rebuilds.

@@ -1,0 +1,117 @@
+"""Volumes with three copies survive the failure of any two nodes."""
+
+import pytest
+
+from checked_disk import CheckedDisk
+from harness import TIMEOUT_SECONDS, run_command, wait_until
+from restore_operator import Operator
+
+
+def create_three_copies(cluster, stripes=1):
+    cluster.create_volume("data", "8MiB", stripes=stripes, copies=3)
+    disk = CheckedDisk(cluster.attach_volume("data"))
+    disk.fill_volume()
+    cluster.wait_until_healthy()
+    return disk
+
+
+def test_too_few_failure_domains_are_refused(start_cluster):
+    cluster = start_cluster(media="ram", nodes=4)
+    result = cluster.run_keel("volume", "create", "data", "--size=8MiB", "--copies=3",
+                              expected_exit_code=None)
+    assert result.returncode != 0 and "needs 5 failure domains" in result.stderr
+    assert cluster.create_volume("data", "8MiB")["copy_count"] == 2
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_fio_verifies_while_two_nodes_fail_together(start_cluster, start_process, fault, tmp_path):
+    cluster = start_cluster(media="ram", nodes=5)
+    cluster.create_volume("data", "16MiB", stripes=8, copies=3)
+    victims = cluster.get_stripe_nodes("data")[:2]
+    fio_command = [
+        "fio", "--name=verify", "--ioengine=nbd", f"--uri={cluster.attach_volume('data')}",
+        "--rw=randwrite", "--bs=4k", "--size=16m", "--iodepth=16", "--verify=crc32c",
+        "--verify_fatal=1"]
+
+    fio = start_process(*fio_command, "--rate_iops=,600", "--verify_backlog=256", cwd=tmp_path)
+    wait_until(lambda: cluster.get_node_counter(victims[0], "write_count"), "fio writes")
+    for victim in victims:
+        cluster.run_dev(fault, victim)
+    assert fio.wait(TIMEOUT_SECONDS) == 0
+
+    cluster.detach_volume("data")
+    cluster.attach_volume("data")
+    run_command(*fio_command, "--verify_only", cwd=tmp_path)
+    assert cluster.query_json("volume", "show", "data")["health"] != "unavailable"
+
+
+def test_two_wiped_replicas_are_rebuilt_with_their_snapshots(start_cluster):
+    cluster = start_cluster(media="ram", nodes=5)
+    disk = create_three_copies(cluster)
+    cluster.run_keel("snapshot", "create", "data", "first")
+    snapshot_data = bytes(disk.expected_data)
+    nodes = cluster.get_stripe_nodes("data")
+    for node in nodes[:2]:
+        cluster.run_dev("kill", node)
+    disk.write_random_blocks(100)
+    for node in nodes[:2]:
+        cluster.run_dev("start", node)
+        cluster.wipe_node(node)
+    cluster.wait_until_healthy()
+    assert cluster.query_json("volume", "clone", "data@first", "clone")["copy_count"] == 3
+    clone = CheckedDisk(cluster.attach_volume("clone"))
+    clone.expected_data[:] = snapshot_data
+    cluster.wait_until_healthy()
+
+    for node in nodes[2:4]:
+        cluster.run_dev("kill", node)
+    disk.verify_volume()
+    clone.verify_volume()
+
+
+def test_drain_maintenance_and_rollback_keep_five_members(start_cluster):
+    cluster = start_cluster(media="ram", nodes=6)
+    disk = create_three_copies(cluster, stripes=2)
+    cluster.run_keel("snapshot", "create", "data", "first")
+    snapshot_data = bytes(disk.expected_data)
+    drained_node, maintained_node, failed_node, *_ = cluster.get_stripe_nodes("data")
+    cluster.run_keel("node", "drain", drained_node, "--wait", TIMEOUT_SECONDS - 10)
+    cluster.maintain_node(maintained_node)
+    for node in maintained_node, failed_node:
+        cluster.run_dev("kill", node)
+    disk.write_random_blocks(100)
+    disk.verify_volume()
+    for node in maintained_node, failed_node:
+        cluster.run_dev("start", node)
+    cluster.run_keel("node", "activate", maintained_node)
+    cluster.wait_until_healthy()
+
+    cluster.detach_volume("data")
+    cluster.run_keel("volume", "rollback", "data@first")
+    disk.connect(cluster.attach_volume("data"))
+    disk.expected_data[:] = snapshot_data
+    disk.verify_volume()
+    assert len(set(cluster.get_stripe_nodes("data")) - {drained_node}) == 5
+    assert "REPLICA REPLICA REPLICA WITNESS WITNESS" in " ".join(
+        cluster.run_keel("volume", "show", "data").stdout.split())
+
+
+@pytest.mark.parametrize("is_attached", [False, True], ids=["detached", "attached"])
+def test_restore_finds_all_five_members(start_cluster, tmp_path, is_attached):
+    cluster = start_cluster(media="ram", nodes=5)
+    disk = create_three_copies(cluster)
+    operator = Operator(cluster, tmp_path / "backup")
+    operator.run_controller("backup")
+    disk.write_random_blocks(100)
+    if not is_attached:
+        cluster.detach_volume("data")
+
+    operator.restore_and_finish()
+    cluster.wait_until_healthy()
+    assert cluster.query_json("cluster", "status")["restore"]["orphan_member_count"] == 0
+    if not is_attached:
+        disk.connect(cluster.attach_volume("data"))
+        cluster.wait_until_healthy()
+    for node in cluster.get_stripe_nodes("data")[:2]:
+        cluster.run_dev("kill", node)
+    disk.verify_volume()
