@@ -182,11 +182,15 @@ void RequestPipeline::set_writes_blocked(bool are_writes_blocked) {
   if (are_writes_blocked) link_once(context_.woken_pipelines, *this);
 }
 
+replication::Holder& RequestPipeline::get_first_holder(const Request& request) const {
+  return holders_[request.offset_bytes / kChunkBytes % layout.stripe_count];
+}
+
 // An idle volume's state has usually left the cache. These misses overlap, and those of what the
 // reply needs pass while the request is in flight. See journal/short-path.md.
 void RequestPipeline::prefetch_cold_state(const Request& request) const {
   prefetch_object(context_);
-  prefetch_object(holders_[request.offset_bytes / kChunkBytes % layout.stripe_count]);
+  prefetch_object(get_first_holder(request));
   context_.requests.prefetch_next();
   context_.pieces.prefetch_next();
   cipher.prefetch();
@@ -441,9 +445,13 @@ void RequestPipeline::schedule_next_slice() {
 }
 
 void RequestPipeline::issue_or_schedule_slice() {
+  if (queued_request_count_ != 1 || queued_.empty()) return schedule_next_slice();
+  const replication::Holder& holder = get_first_holder(queued_.front().request);
+  holder.prefetch_links();
   if (!prepare_next_slice()) return;
+  holder.prefetch_connections();
   const TimePoint now = context_.timers.get_time();
-  if (queued_request_count_ == 1 && is_budgeted(queued_.front()) && context_.scheduler.is_idle() &&
+  if (is_budgeted(queued_.front()) && context_.scheduler.is_idle() &&
       context_.core.may_run_at_once(priority) &&
       context_.scheduler.try_dispatch_on_arrival(flow_, *this, now))
     return issue_slice();
@@ -462,7 +470,7 @@ void RequestPipeline::issue_slice() {
   const bool is_reserved = reservation_meter_.record_slice(block_count, context_.timers.get_time());
   for (std::uint32_t index = 0; index < piece_count; ++index) {
     const std::uint32_t stripe_index = (first_chunk + index) % layout.stripe_count;
-    prefetch_object(holders_[stripe_index]);
+    if (request_count_ > 1) prefetch_object(holders_[stripe_index]);
     Piece& piece = context_.pieces.create(*this, pending, holders_[stripe_index], stripe_index,
                                           slice.offset_bytes, slice.length_bytes);
     if (slice.request_count > 0 && index == 0) piece.mark_first_part();
@@ -474,6 +482,7 @@ void RequestPipeline::issue_slice() {
     ++pending.piece_count;
     active_block_count_ += piece.get_transfer_block_count();
     active_pieces_.push_back(piece);
+    holders_[stripe_index].prefetch_links();
     uncharged_search_cost_ += overlaps_.add(piece);
   }
   if (!is_small(pending.request)) overtake_count_ = 0;

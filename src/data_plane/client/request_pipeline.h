@@ -83,6 +83,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   void on_piece_completion(Piece& piece) override;
 
   void prefetch_cold_state(const Request& request) const;
+  replication::Holder& get_first_holder(const Request& request) const;
   void apply_reservation();
   bool is_valid(const Request& request) const;
   const wire::BaseSnapshot* find_base_snapshot(const Request& request) const;

@@ -82,9 +82,19 @@ Holder::Holder(HolderContext& context, HolderObserver& observer,
   request_step();
 }
 
-void Holder::submit(StripeOperation& operation) {
-  for (const std::uint32_t slot : group_.get_layout().get_replicas())
+void Holder::prefetch_links() const {
+  for (const std::uint32_t slot : group_.get_quorum().get_members())
     prefetch_object(group_.get_link(slot));
+  for (const std::uint32_t slot : group_.get_quorum().get_excluded_members())
+    prefetch_bytes(&group_.get_link(slot).confirmed_read_count, 1);
+}
+
+void Holder::prefetch_connections() const {
+  for (const std::uint32_t slot : group_.get_quorum().get_members())
+    group_.get_link(slot).channel.prefetch();
+}
+
+void Holder::submit(StripeOperation& operation) {
   if (operation.kind == StripeOperation::Kind::kWrite) {
     writes_.enqueue(operation);
   } else {

@@ -48,6 +48,10 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
          VolumeConfirmations& confirmations, const wire::StripeGrant& grant);
   ~Holder() override { context_.hedge_budget.remove_stripe(); }
 
+  // Each starts to load the next level of what an operation needs, and waits for the previous one.
+  void prefetch_links() const;
+  void prefetch_connections() const;
+
   // Queues `operation`. Overlapping writes take effect in the order of submission.
   void submit(StripeOperation& operation);
   // Sends what it can.

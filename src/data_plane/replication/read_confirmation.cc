@@ -88,10 +88,17 @@ MemberLink* ReadConfirmer::choose_member(SlotSet slots, bool avoids_backlog) con
                                             quorum_slots.contains(link.slot)};
   };
   MemberLink* best = nullptr;
+  std::pair<Health, bool> best_rank;
   for (const SlotSet part : {slots & quorum_slots, slots - quorum_slots}) {
     for (const std::uint32_t slot : part) {
       MemberLink& link = group_.get_link(slot);
-      if (can_check(link) && (best == nullptr || get_rank(link) < get_rank(*best))) best = &link;
+      if (!can_check(link)) continue;
+      const auto rank = get_rank(link);
+      // None can be better, and the others' links and connections are not in the cache.
+      if (rank == std::pair{Health::kGood, false}) return &link;
+      if (best != nullptr && best_rank <= rank) continue;
+      best = &link;
+      best_rank = rank;
     }
   }
   return best;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include <vector>
+#include <boost/container/small_vector.hpp>
 
 #include "data_plane/replication/hedge_budget.h"
 #include "data_plane/replication/read_confirmation.h"
@@ -71,8 +71,9 @@ class ReadPath {
   HedgeBudget& budget_;
   OperationList queued_;
   OperationList awaiting_repair_;
-  std::vector<SentRead> in_flight_;  // The index is the request_id within the view.
-  std::vector<std::uint32_t> free_ids_;
+  // The index is the request_id within the view. The first few reads touch no other allocation.
+  boost::container::small_vector<SentRead, 4> in_flight_;
+  boost::container::small_vector<std::uint32_t, 4> free_ids_;
   std::uint32_t preferred_slot_ = 0;
   std::uint32_t barrier_count_ = 0;
   std::uint64_t hedge_count_ = 0;

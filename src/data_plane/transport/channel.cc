@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/assert.h"
+#include "common/base/prefetch.h"
 #include "data_plane/qos/arrival_curve.h"
 #include "data_plane/transport/connection_pool.h"
 
@@ -69,6 +70,10 @@ void Channel::close() {
   reset();
   std::exchange(connection_, nullptr)->remove_channel(*this);
   is_refused_ = false;
+}
+
+void Channel::prefetch() const {
+  if (connection_ != nullptr) prefetch_object(*connection_);
 }
 
 Health Channel::get_health() const {

@@ -51,6 +51,9 @@ class Channel : public ListNode<Channel> {
   void open(const ChannelTarget& target);
   void close();
 
+  // Starts to load the connection into the cache.
+  void prefetch() const;
+
   bool is_open() const { return is_open_; }
   Health get_health() const;
   // HealthEstimator describes these four functions. Recording requires is_open().
