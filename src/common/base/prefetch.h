@@ -6,11 +6,11 @@ namespace keel {
 
 inline constexpr std::size_t kCacheLineBytes = 64;
 
-// GCC would delete a call whose only effect is to prefetch, so these are always inlined.
 [[gnu::always_inline]] inline void prefetch_bytes(const void* address, std::size_t size_bytes) {
 #pragma GCC unroll 16
   for (std::size_t offset = 0; offset < size_bytes; offset += kCacheLineBytes)
     __builtin_prefetch(static_cast<const std::byte*>(address) + offset);
+  asm volatile("");  // GCC would delete the call of a function that only prefetches.
 }
 
 // With hundreds of clients, a request finds none of its state in the core's cache. This overlaps

@@ -14,7 +14,9 @@ class Timer : public boost::intrusive::set_base_hook<
  public:
   explicit Timer(std::function<void()> callback) : callback_(std::move(callback)) {}
 
-  void cancel() { unlink(); }
+  void cancel() {
+    if (is_linked()) unlink();
+  }
   bool operator<(const Timer& other) const { return deadline_ < other.deadline_; }
 
  private:
@@ -43,7 +45,7 @@ class TimerQueue {
     unsigned timer_count = 0;
     for (; timer_count < timer_count_max && get_next_deadline() <= now_; ++timer_count) {
       Timer& timer = *timers_.begin();
-      timer.cancel();
+      timers_.erase(timers_.begin());
       timer.callback_();
     }
     return timer_count > 0;

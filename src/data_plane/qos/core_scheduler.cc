@@ -16,8 +16,10 @@ constexpr Duration kStallTimeMin = 14ms;
 
 void CoreScheduler::schedule(Job& job, Priority priority, Duration delay) {
   const Job::Key key{priority, get_time() + delay};
-  if (job.is_linked() && job.key_ <= key) return;
-  job.unlink();
+  if (job.is_linked()) {
+    if (job.key_ <= key) return;
+    jobs_.erase(jobs_.iterator_to(job));
+  }
   job.key_ = key;
   jobs_.insert(job);
 }
@@ -33,21 +35,24 @@ void CoreScheduler::record_pause(TimePoint now) {
   if (now - get_time() <= kStallTimeMin) has_postponed_jobs_ = false;
 }
 
-bool CoreScheduler::run_jobs() {
-  if (find_runnable_job() == jobs_.end()) return false;
+bool CoreScheduler::run_waiting_jobs() {
+  auto runnable = find_runnable_job();
+  if (runnable == jobs_.end()) return false;
   is_poll_ended_ = false;
   // The last step may start just below this bound, so a poll takes about one whole step on average.
   const Duration cost_max = get_step_scale() * kStepCost / 2;
-  for (Duration cost{}; cost < cost_max && find_runnable_job() != jobs_.end() && !is_poll_ended_;) {
+  for (Duration cost{}; runnable != jobs_.end();) {
     Job& selected = select_job();
-    Job& job = is_runnable(selected) ? selected : *find_runnable_job().unconst();
+    Job& job = &selected == &*runnable || is_runnable(selected) ? selected : *runnable.unconst();
     const bool is_first = &job == &*jobs_.begin();
     const bool is_preempting = job.key_.priority != jobs_.rbegin()->key_.priority;
-    job.unlink();
+    jobs_.erase(jobs_.iterator_to(job));
     const Duration step_cost = job.run_step_();
     cost += step_cost;
     preemption_cost_ = is_preempting ? preemption_cost_ + step_cost : 0ns;
     tier_preemption_cost_ = is_preempting && is_first ? tier_preemption_cost_ + step_cost : 0ns;
+    if (cost >= cost_max || is_poll_ended_ || jobs_.empty()) break;
+    runnable = find_runnable_job();
   }
   has_postponed_jobs_ = !jobs_.empty();
   return true;

@@ -74,7 +74,7 @@ class CoreScheduler final : public io::Poller {
 
   // The two halves of poll(). Each returns whether it had work.
   bool run_timers(TimePoint now);
-  bool run_jobs();
+  bool run_jobs() { return !jobs_.empty() && run_waiting_jobs(); }
 
   bool poll(TimePoint now) override;
   TimePoint get_next_deadline() const override;
@@ -90,6 +90,7 @@ class CoreScheduler final : public io::Poller {
   }
   // Returns the first job that the priority ceiling allows, or jobs_.end().
   JobSet::const_iterator find_runnable_job() const;
+  bool run_waiting_jobs();
   Job& select_job();
   Job& find_earliest_job(bool includes_bulk);
 

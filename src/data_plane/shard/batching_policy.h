@@ -23,8 +23,11 @@ class BatchingPolicy {
     if (phase == qos::Phase::kWeight && other_block_count >= kBacklogBlockCount) {
       volume.backlog_end_ = now + kBacklogTimeout;
     }
+    if (now < volume.backlog_end_) return volume.unlink();
+    // Moving the volume writes to two others, which are not in the cache.
+    if (volume.is_linked() && volume.activity_end_ + kActivityResolution > now + kActivityTimeout)
+      return;
     volume.unlink();
-    if (now < volume.backlog_end_) return;
     volume.activity_end_ = now + kActivityTimeout;
     latency_sensitive_volumes_.push_back(volume);
   }
@@ -38,6 +41,7 @@ class BatchingPolicy {
   static constexpr std::uint32_t kBacklogBlockCount = 7;
   static constexpr Duration kBacklogTimeout = 100ms;
   static constexpr Duration kActivityTimeout = 2s;
+  static constexpr Duration kActivityResolution = 100ms;
 
   IntrusiveList<VolumeState, VolumeState> latency_sensitive_volumes_;  // By activity_end_.
 };
