@@ -7,6 +7,11 @@
 #include "data_plane/client/request_data.h"
 
 namespace keel::client {
+namespace {
+
+constexpr unsigned kMergedWriteCountMax = 64;  // Bounds the comparisons for one block.
+
+}  // namespace
 
 Piece::Piece(PieceOwner& owner, PendingRequest& pending, replication::Holder& holder,
              std::uint32_t stripe_index, std::uint64_t offset_bytes, std::uint64_t length_bytes)
@@ -115,6 +120,7 @@ void Piece::on_completion(StatusCode code, qos::Phase phase) {
   }
   if (code == StatusCode::kOk && is_read_modify_write_ && kind == Kind::kRead) {
     kind = Kind::kWrite;
+    if (operation_ == Operation::kWrite) merge_waiting_writes();
     return holder_.submit(*this);
   }
   if (code != StatusCode::kOk) {
@@ -125,7 +131,50 @@ void Piece::on_completion(StatusCode code, qos::Phase phase) {
   }
   start_followers(code == StatusCode::kOk);
   write.data = {};
+  merged_writes_.empty() ? owner_.on_piece_completion(*this)
+                         : complete_with_merged_writes(code, phase);
+}
+
+// Each partial write of a block would otherwise read it again, after the previous one has
+// completed. A piece waits for its latest conflict, so no other use of the block lies within this
+// chain. Its pieces stay in the OverlapTracker, and succeed or fail together.
+void Piece::merge_waiting_writes() {
+  Piece* last = this;
+  for (unsigned count = 0; count < kMergedWriteCountMax && !last->waiters.empty(); ++count) {
+    auto& next = static_cast<Piece&>(last->waiters.front());
+    // Only disjoint writes merge, so the members store the bytes of each one that is acknowledged.
+    const auto shares_bytes = [&](const StripeOperation& operation) {
+      const auto& other = static_cast<const Piece&>(operation);
+      return other.offset_bytes_ < next.end_bytes_ && next.offset_bytes_ < other.end_bytes_;
+    };
+    if (!next.is_read_modify_write_ || next.operation_ != Operation::kWrite ||
+        shares_bytes(*this) || std::ranges::any_of(merged_writes_, shares_bytes))
+      break;
+    merged_writes_.push_back(take_front(last->waiters));
+    last = &next;
+  }
+  if (merged_writes_.empty()) return;
+  std::byte* const block = write.data.get_bytes().data();
+  owner_.cipher.decrypt(offset_bytes_ / kBlockBytes, block, block);
+  for (const StripeOperation& operation : merged_writes_) {
+    const auto& piece = static_cast<const Piece&>(operation);
+    gather_request_data(
+        piece.pending_.request, piece.offset_bytes_,
+        {block + piece.offset_bytes_ % kBlockBytes, piece.end_bytes_ - piece.offset_bytes_});
+  }
+  encrypt_block(0, block);
+}
+
+void Piece::complete_with_merged_writes(StatusCode code, qos::Phase phase) {
+  replication::OperationList writes = std::move(merged_writes_);
+  for (StripeOperation& operation : writes) {
+    operation.kind = Kind::kWrite;
+    operation.send_time = send_time;
+    operation.reply_member_id = reply_member_id;
+    operation.shard_times = shard_times;
+  }
   owner_.on_piece_completion(*this);
+  while (!writes.empty()) take_front(writes).on_completion(code, phase);
 }
 
 // It decrypts what the write stored, because a guest may change a buffer that is being written.

@@ -102,6 +102,8 @@ class Piece : public replication::StripeOperation,
   void on_completion(StatusCode code, qos::Phase phase) override;
 
   void start_followers(bool is_acknowledged);
+  void merge_waiting_writes();
+  void complete_with_merged_writes(StatusCode code, qos::Phase phase);
   void copy_from_write(const Piece& write_piece);
   void decrypt_block(std::uint64_t volume_block, const wire::ReceivedBlock& block,
                      std::byte* destination);
@@ -125,6 +127,7 @@ class Piece : public replication::StripeOperation,
   bool is_sent_ = false;
   bool is_started_ = false;
   replication::OperationList followers_;
+  replication::OperationList merged_writes_;  // The later partial writes that this one stores too.
   std::unique_ptr<wire::ReceivedList> list_;  // From on_list until on_completion.
 };
 

@@ -146,7 +146,7 @@ TEST_F(BurstTest, VolumeKeepsItsBudgetBesideJointBurstsOfItsTier) {
   EXPECT_LE(get_quantile(victim.latencies, 0.99) / 1us, 5000);
 }
 
-// Each write of a sector reads its block, and only after the previous write of that block.
+// A write of a sector must first read its block.
 TEST_F(BurstTest, PremiumBurstOfPartialWritesToOneBlockKeepsItsBudget) {
   disable_latency_outliers();
   TestVolume& volume = attach_volume(8000, 1ms);
@@ -155,8 +155,7 @@ TEST_F(BurstTest, PremiumBurstOfPartialWritesToOneBlockKeepsItsBudget) {
   measure_burst_p99_us(volume, 8);  // The idle connections warm up.
   ASSERT_LE(measure_burst_p99_us(volume, 8), 1000);
   volume.stride_bytes = volume.request_bytes;
-  const std::int64_t p99_us = measure_burst_p99_us(volume, 8);
-  test::expect_known_issue([&] { EXPECT_LE(p99_us, 1000); });
+  EXPECT_LE(measure_burst_p99_us(volume, 8), 1000);
 }
 
 // The volumes are within their reservations, and their 2,560 requests share one core.
