@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "common/base/prefetch.h"
 #include "data_plane/transport/transfer_cost.h"
 
 namespace keel::transport {
@@ -9,6 +10,8 @@ namespace {
 
 constexpr std::array<std::byte, kBlockBytes + 256> kProbePadding{};
 constexpr Duration kReceiveInterval = 3 * qos::CoreScheduler::kStepCost;
+// A route is at the start of its connection, and a request uses this much of a shard's connection.
+constexpr std::size_t kConnectionBytes = 22 * kCacheLineBytes;
 
 }  // namespace
 
@@ -25,6 +28,7 @@ void DatagramPort::Route::send_to(const Endpoint& destination, wire::DatagramHea
   header.challenge = challenge_;
   header.sender = port_.sender_;
   if (!port_.socket_) return;
+  if (!port_.is_shard()) port_.routes_.prefetch(challenge_);  // For the reply.
   const MutableBytes packet =
       port_.socket_->start_packet(destination, sizeof header + payload.size());
   std::memcpy(packet.data(), &header, sizeof header);
@@ -73,6 +77,7 @@ void DatagramPort::deliver_datagram(const io::ReceivedPacket& datagram) {
   const auto entry = routes_.find(header.challenge);
   if (entry == routes_.end()) return;
   Route& route = *entry->second;
+  if (is_shard()) prefetch_bytes(&route, kConnectionBytes);
   // A replayed datagram must not redirect the replies, so a probe's source gets only the echo.
   const Bytes payload = datagram.bytes.subspan(sizeof(header));
   if (is_shard() && header.kind == wire::DatagramKind::kProbe)

@@ -137,6 +137,7 @@ NeighborTraffic ShardConnection::get_neighbor_traffic(VolumeId volume_id) const 
 }
 
 void ShardConnection::on_datagram_sent() {
+  channels_by_id_.prefetch(last_channel_id_);  // For the reply. Most tables have a few entries.
   has_unanswered_datagram_ = may_time_datagram_ = true;
   estimator_.expect_prompt_reply(pool_.get_timers().get_time());
   update_timers();
