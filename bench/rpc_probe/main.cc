@@ -45,13 +45,17 @@ void run_case(const Options& options, const Case& load, std::size_t mtu_bytes,
   TimedCore server_core{mtu_bytes};
   auto [listener, endpoint] = server_core.listen();
   typename Protocol::Server server{server_core, std::move(listener), load.workload};
-  std::jthread server_thread = reactor::start_thread(
-      "server", options.cpus[0], [&] { server_core.reactor.run_until_stopped(); });
-
   TimedCore core{mtu_bytes};
+  std::jthread server_thread;
+  if (options.cpus[0] == options.cpus[1]) {
+    core.other_core = &server_core;
+  } else {
+    server_thread = reactor::start_thread("server", options.cpus[0],
+                                          [&] { server_core.reactor.run_until_stopped(); });
+  }
   const auto run_for = [&](Duration duration) {
     for (const TimePoint end = BootClock::now() + duration; core.scheduler.get_time() < end;)
-      core.reactor.run_once({});
+      core.run_once();
   };
   ReplyCallback callback;
   typename Protocol::Client client{core, endpoint, load.workload, callback};
@@ -66,6 +70,7 @@ void run_case(const Options& options, const Case& load, std::size_t mtu_bytes,
   };
   for (std::size_t index = 0; index < load.workload.depth; ++index) callback();
   const auto take_server_times = [&] {
+    if (!server_thread.joinable()) return take_times(server_core);
     return server_core.reactor.call([&] { return take_times(server_core); }).get();
   };
   run_for(300ms);
@@ -76,7 +81,7 @@ void run_case(const Options& options, const Case& load, std::size_t mtu_bytes,
   const Times client_times = take_times(core);
   const Times server_times = take_server_times();
   server_core.reactor.stop();
-  server_thread.join();
+  server_thread = {};
 
   const auto count = static_cast<double>(reply_count);
   const auto divide = [&](Duration time) {
@@ -123,7 +128,7 @@ void run_cases(const Options& options) {
 int main(int argument_count, char** arguments) try {
   keel::rpc_probe::Options options;
   CLI::App app{"Measures the rpc module on loopback"};
-  app.add_option("--cpus", options.cpus, "The server's CPU and the clients'");
+  app.add_option("--cpus", options.cpus, "The CPUs of the server and of the client; may be equal");
   app.add_option("--seconds", options.seconds, "The duration of each run");
   app.add_option("--repeats", options.repeat_count, "The runs of each case");
   app.add_option("--filter", options.filter, "Runs only the rows whose name contains this text");

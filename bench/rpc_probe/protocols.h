@@ -77,7 +77,7 @@ struct RpcProtocol {
       while (connections_.size() < workload.peer_count) {
         rpc::ConnectionObserver& observer = *this;
         connections_.push_back(std::make_unique<rpc::ClientConnection>(client_, server, observer));
-        while (!connections_.back()->is_established()) core.reactor.run_once({});
+        while (!connections_.back()->is_established()) core.run_once();
       }
     }
 

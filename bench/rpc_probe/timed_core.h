@@ -31,6 +31,12 @@ class TimedCore final : public io::Network, private io::Poller {
     return result;
   }
 
+  void run_once() {
+    reactor.run_once({});
+    if (other_core != nullptr) other_core->run_once();
+  }
+
+  TimedCore* other_core = nullptr;  // One that shares this thread.
   reactor::Reactor reactor{{.is_spinning = true}};
   BufferPool buffers{64 << 20};
   qos::CoreScheduler scheduler;

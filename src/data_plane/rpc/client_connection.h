@@ -112,8 +112,8 @@ class ClientConnection final : public Connection {
   bool was_probe_refused_ = false;
   bool is_reset_due_ = false;
   PathMtu mtu_{kBasePacketBytes, kBasePacketBytes};
-  CongestionWindow window_;
   Timer timer_{[this] { handle_timeout(); }};
+  CongestionWindow window_;
 
   const Endpoint server_;
   TimePoint silence_start_;  // The first timeout since the last packet.

@@ -55,7 +55,7 @@ void Connection::end_session() {
 ReceiveResult Connection::receive_packet(const PacketHeader& header, Bytes packet,
                                          const Path& source) {
   Statistics& statistics = multiplexer_.statistics_;
-  sender_.prefetch_oldest_fragment();
+  sender_.prefetch_sent_message();
   const std::uint64_t number = expand_number(header.number, received_packets_.get_end());
   const Role peer_role = role_ == Role::kClient ? Role::kServer : Role::kClient;
   if (packet.size() < sizeof(header) + sizeof(Tag) || !key_.verify_tag(packet, peer_role, number)) {

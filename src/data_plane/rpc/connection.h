@@ -13,7 +13,7 @@ enum class ReceiveResult { kAccepted, kForged, kReplayed, kViolation };
 class Connection : private MessageReceiver::Sink, public ListNode<OutputTag> {
  public:
   // A lone exchange touches this much of a ClientConnection or a ServerConnection.
-  static constexpr std::size_t kHotBytes = 1024 + 9 * 64;
+  static constexpr std::size_t kHotBytes = 1024 + 11 * 64;
 
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;

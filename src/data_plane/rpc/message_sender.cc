@@ -25,6 +25,7 @@ MessageId MessageSender::add_message(HeadParts head, const Buffer& data,
   for (const Bytes part : head) message.head.insert(message.head.end(), part.begin(), part.end());
   KEEL_ASSERT(!message.head.empty() && message.head.size() <= kHeadBytesMax);
   message.id = {options.urgency, next_numbers_[static_cast<std::size_t>(options.urgency)]++};
+  last_message_ = &message;
   message.predecessor = options.predecessor;
   message.data = data.share();
   message.unacknowledged_bytes = message.get_size_bytes();

@@ -6,6 +6,7 @@
 
 #include "common/base/intrusive_list.h"
 #include "common/base/object_pool.h"
+#include "common/base/prefetch.h"
 #include "data_plane/rpc/message.h"
 #include "data_plane/rpc/number_set.h"
 #include "data_plane/rpc/packet.h"
@@ -83,8 +84,11 @@ class MessageSender {
   AckResult record_acknowledgment(std::uint64_t received_below,
                                   std::span<const NumberSet::Range> ranges);
 
-  [[gnu::always_inline]] void prefetch_oldest_fragment() const {
-    if (!sent_fragments_.empty()) __builtin_prefetch(&sent_fragments_.front());
+  // Starts to load the records that the acknowledgment of a lone message releases.
+  [[gnu::always_inline]] void prefetch_sent_message() const {
+    if (sent_fragments_.empty()) return;
+    prefetch_object(sent_fragments_.front());
+    prefetch_bytes(last_message_, sizeof(OutgoingMessage));
   }
 
  private:
@@ -105,6 +109,7 @@ class MessageSender {
   IntrusiveList<SentFragment> lost_fragments_;
   IntrusiveList<OutgoingMessage> prompt_queue_;
   std::array<std::uint64_t, 2> next_numbers_{kFirstNumber, kFirstNumber};  // By Urgency.
+  const void* last_message_ = nullptr;  // Only for prefetching: it may have been destroyed.
   std::uint64_t held_bytes_ = 0;
   std::uint64_t unsent_bulk_bytes_ = 0;  // Of bulk_queue_.
   std::uint32_t window_bytes_ = 1;
