@@ -88,8 +88,11 @@ void ClientConnection::on_arrival(const Arrival& arrival) {
       const Duration sample = std::max(sample_us, 1) * 1us;
       // The time that a packet has waited for this core is no queue in the network.
       window_.record_round_trip(sample, now, /*is_inflated=*/now - sample < absence_end_);
-      if (is_probe_answer && header.packet_bytes >= kBasePacketBytes)
-        answered_probe_time_ = std::max(answered_probe_time_, now - sample_us * 1us + 1us);
+      if (is_probe_answer) {
+        // The timestamp has whole microseconds.
+        answered_probe_times_[0] = std::max(answered_probe_times_[0], now - sample + 2us);
+        if (header.packet_bytes >= kBasePacketBytes) answered_probe_times_[1] = now - sample + 2us;
+      }
     }
   }
   const std::uint32_t lost_count = arrival.ack.lost_packet_count;
@@ -112,7 +115,7 @@ void ClientConnection::on_arrival(const Arrival& arrival) {
 
 void ClientConnection::on_missing_packets(std::uint32_t packet_count) {
   window_.record_packets(0, packet_count);
-  if (!uses_tcp()) record_loss(PathMtu::Direction::kToClient);
+  if (!uses_tcp() && has_server_lost_large_packet_) record_loss(PathMtu::Direction::kToClient);
 }
 
 void ClientConnection::on_message(const Message& message) {
@@ -266,20 +269,26 @@ void ClientConnection::update_path(const Arrival& arrival) {
   const std::size_t packet_bytes = arrival.header.packet_bytes;
   const bool is_probe_answer = arrival.header.type == PacketType::kProbeAnswer;
   if (client_.is_stream(arrival.source)) {
-    if (uses_tcp() || !is_probe_answer || (timeout_count_ == 0 && !mtu_.is_blocked())) return;
+    // Other packets over UDP prove nothing, because only one of its directions may be blocked.
+    const bool has_udp_failed = udp_answer_time_ < silence_start_ || mtu_.is_blocked();
+    if (uses_tcp() || !is_probe_answer || !has_udp_failed) return;
     mtu_.reset();
     mtu_.record_probe_answer(kBasePacketBytes);
     path_.port = arrival.source.port;
     packet_bytes_ = io::PacketPort::kPacketBytesMax;
     return request_ack();  // It moves the server to the new path.
   }
-  if (is_probe_answer) mtu_.record_probe_answer(packet_bytes);
+  if (is_probe_answer) {
+    mtu_.record_probe_answer(packet_bytes);
+    udp_answer_time_ = get_time();
+  }
   if (uses_tcp()) {
     if (!is_probe_answer || packet_bytes < kBasePacketBytes) return;
     path_.port = arrival.source.port;
     request_ack();
   } else {
-    if (arrival.ack.lost_packet_count > 0) record_loss(kToServer);
+    has_server_lost_large_packet_ = (arrival.header.flags & kFlagLargeLoss) != 0;
+    if (arrival.ack.largest_lost_bytes > kSmallPacketBytesMax) record_loss(kToServer);
     mtu_.record_delivery(kToServer, arrival.ack.largest_packet_bytes);
     mtu_.record_delivery(kToClient, packet_bytes);
   }
@@ -314,13 +323,13 @@ void ClientConnection::probe_server(std::size_t packet_bytes) {
   if (timeout_count_ == 0 || get_time() < silence_start_ + kTcpDelay) return;
   const Path other_path =
       uses_tcp() ? client_.get_udp_path(server_) : Path{&client_.stream_port_, server_};
-  if (other_path.port != nullptr) send_probe(other_path, packet_bytes);
+  if (other_path.port != nullptr) send_probe(other_path, kBasePacketBytes);
 }
 
-void ClientConnection::request_probe() {
+void ClientConnection::request_probe(bool is_padded) {
   if (!is_established_ || get_time() < probe_time_ + get_timeout() / 2) return;
   probe_time_ = get_time();
-  probe_server(kBasePacketBytes);
+  probe_server(is_padded ? kBasePacketBytes : 0);
   awaits_probe_answer_ = true;
   if (timeout_count_ == 0) set_deadline(std::min(deadline_, get_time() + get_timeout()));
 }
@@ -328,7 +337,7 @@ void ClientConnection::request_probe() {
 // The timer.
 
 Duration ClientConnection::get_timeout(Urgency urgency) const {
-  const Duration round_trip = is_established_ ? window_.get_base_round_trip() : Duration{};
+  const Duration round_trip = is_established_ ? window_.get_round_trip() : Duration{};
   return std::max(timeouts_[get_index(urgency)], round_trip + round_trip / 4 + kTimeoutMin);
 }
 
@@ -385,8 +394,7 @@ void ClientConnection::handle_timeout() {
     return;
   }
 
-  const bool is_first = timeout_count_ == 0;
-  if (is_first) silence_start_ = now;
+  if (timeout_count_ == 0) silence_start_ = now;
   if (is_last_probe_refused_ && was_probe_refused_ && now >= silence_start_ + kTcpDelay)
     return disconnect();
   if (now >= silence_start_ + kIdleTimeout) {
@@ -394,7 +402,8 @@ void ClientConnection::handle_timeout() {
     return disconnect();
   }
   was_probe_refused_ = std::exchange(is_last_probe_refused_, false);
-  probe_server(is_first ? 0 : kBasePacketBytes);
+  // Behind a queue, padding would add more load than the requests do.
+  probe_server(0);
   set_deadline(now + apply_backoff(get_timeout(), timeout_count_));
   increment_backoff(timeout_count_);
   constexpr std::size_t kPromptIndex = static_cast<std::size_t>(Urgency::kPrompt);

@@ -54,10 +54,15 @@ class ClientConnection final : public Connection {
   std::uint16_t get_server_status() const { return server_status_; }
   const CongestionWindow& get_window() const { return window_; }
 
-  // Sends a probe that is as large as data needs, unless one has just been sent.
-  void request_probe();
+  // The server is late because the path passes only packets that are too small for data.
+  bool is_blocked() const { return mtu_.is_blocked(); }
+
+  // Sends a probe, unless one has just been sent. A padded one is as large as data needs.
+  void request_probe(bool is_padded = false);
   // Returns when the latest such probe that the server has answered was sent.
-  TimePoint get_answered_probe_time() const { return answered_probe_time_; }
+  TimePoint get_answered_probe_time(bool is_padded) const {
+    return answered_probe_times_[is_padded ? 1 : 0];
+  }
 
  private:
   friend class Client;
@@ -111,16 +116,18 @@ class ClientConnection final : public Connection {
   bool is_last_probe_refused_ = false;
   bool was_probe_refused_ = false;
   bool is_reset_due_ = false;
+  bool has_server_lost_large_packet_ = false;
   PathMtu mtu_{kBasePacketBytes, kBasePacketBytes};
   Timer timer_{[this] { handle_timeout(); }};
   CongestionWindow window_;
 
   const Endpoint server_;
-  TimePoint silence_start_;  // The first timeout since the last packet.
-  TimePoint probe_time_;     // Of the last one that request_probe would have sent.
-  TimePoint answered_probe_time_;
-  std::array<Tag, 2> probe_tags_{};  // Of the last probe over UDP, and over TCP.
-  std::uint32_t sweep_count_ = 0;    // Since the path was last found to be the best possible.
+  TimePoint silence_start_;  // The first timeout of the latest silence.
+  TimePoint udp_answer_time_;
+  TimePoint probe_time_;  // Of the last one that request_probe would have sent.
+  std::array<TimePoint, 2> answered_probe_times_{};  // Of any size, and padded.
+  std::array<Tag, 2> probe_tags_{};                  // Of the last probe over UDP, and over TCP.
+  std::uint32_t sweep_count_ = 0;  // Since the path was last found to be the best possible.
   Backoff reconnect_backoff_;
   Greeting hello_;
   TimePoint hello_time_;

@@ -15,7 +15,9 @@ constexpr double kLossFractionMin = 1.0 / 32;
 constexpr std::uint8_t kDelayedRoundCountMax = 3;
 // After a decrease, the window grows only additively for this many rounds.
 constexpr std::uint32_t kAdditiveRoundCount = 8;
-constexpr int kJitterFactor = 20;
+// The queue of several connections varies by a tenth, and each takes that for jitter. With a factor
+// of 10 or more it would thus raise its own target without end.
+constexpr int kJitterFactor = 6;
 constexpr std::uint32_t kBusyPacketCount = 8;  // In a round.
 constexpr std::uint8_t kDrainRoundCount = 3;
 constexpr Duration kDrainIntervalMin = kSweepInterval / 8;
@@ -32,7 +34,9 @@ void CongestionWindow::record_round_trip(Duration sample, TimePoint now, bool is
 }
 
 void CongestionWindow::finish_round(Duration last_sample, TimePoint now) {
-  round_trip_ = std::exchange(round_minimum_, Duration::max());
+  const Duration minimum = std::exchange(round_minimum_, Duration::max());
+  earlier_round_trip_ = round_trip_ == Duration::max() ? minimum : round_trip_;
+  round_trip_ = minimum;
   base_round_trip_ = std::min(base_round_trip_, round_trip_);
   const bool is_congested =
       lost_packet_count_ > 1 || round_trip_ > base_round_trip_ + kTargetDelayMin;
@@ -92,7 +96,7 @@ Duration CongestionWindow::get_target_delay() const {
 // A queue that grows or shrinks changes the round trip in one direction, and must not raise the
 // target. So only a change that the next round reverses counts.
 void CongestionWindow::measure_jitter(Duration sample_max) {
-  const Duration change = round_trip_ - std::exchange(previous_round_trip_, round_trip_);
+  const Duration change = round_trip_ - earlier_round_trip_;
   const Duration previous_change = std::exchange(previous_change_, change);
   const bool is_reversal = (change < Duration{}) != (previous_change < Duration{});
   const Duration sample = std::min({abs(change), abs(previous_change), sample_max});

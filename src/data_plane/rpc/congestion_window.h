@@ -22,8 +22,8 @@ class CongestionWindow {
     return drain_round_count_ > 0 ? window_bytes_ / 4 : window_bytes_;
   }
   Duration get_base_round_trip() const { return base_round_trip_; }
-  // Returns the lowest sample of the last round.
-  Duration get_round_trip() const { return round_trip_; }
+  // Returns the lowest sample of the last two rounds, which a queue raises and one stall does not.
+  Duration get_round_trip() const { return std::min(round_trip_, earlier_round_trip_); }
 
   // These two count for both directions.
   void record_full_window() { was_full_ = true; }
@@ -44,7 +44,8 @@ class CongestionWindow {
   void adjust_window(Duration high_round_trip);
 
   Duration base_round_trip_ = Duration::max();
-  Duration round_trip_{};
+  Duration round_trip_ = Duration::max();  // The lowest sample of the last round.
+  Duration earlier_round_trip_ = Duration::max();
   TimePoint round_start_;
   Duration round_minimum_ = Duration::max();
   Duration round_sum_{};
@@ -60,7 +61,7 @@ class CongestionWindow {
   // Only a full window or a delay touches the rest.
   std::uint32_t rounds_since_decrease_ = 1;
   Duration standing_round_trip_{};  // The minimum of the delayed rounds.
-  Duration previous_round_trip_{};
+
   Duration previous_change_{};
   Duration jitter_{};
   TimePoint full_time_;

@@ -79,12 +79,15 @@ ReceiveResult Connection::receive_packet(const PacketHeader& header, Bytes packe
     request_ack();  // The peer will repeat this packet's fragments.
     return ReceiveResult::kAccepted;
   }
-  if (has_missing_packets()) detect_losses();
+
   is_ack_due_ |= (header.flags & kFlagAckRequested) != 0;
   const bool has_fragments = header.type == PacketType::kData && !body.empty();
   has_unacknowledged_input_ |= has_fragments;
 
   on_arrival(arrival);
+  if (has_missing_packets()) detect_losses();
+  // The answer has reported the gaps. A further packet, on another path, could make it a replay.
+  if (header.type == PacketType::kProbe) is_ack_due_ = false;
   if (has_fragments && !receiver_.receive_fragments(body, *this)) {
     ++statistics.protocol_violation_count;
     return ReceiveResult::kViolation;
@@ -179,7 +182,7 @@ Tag Connection::send_control_packet(PacketType type, const Path& path, std::size
   MutableBytes space = buffer.subspan(sizeof(header), bytes_max - sizeof(header) - sizeof(Tag));
   // A timeout has already waited for the packets that are only late.
   write_ack_ranges(received_packets_.get_ranges(), header, space);
-  if (type == PacketType::kProbeAnswer) is_ack_due_ = false;
+
   const std::size_t used_bytes = bytes_max - space.size() + sizeof(id_);
   const MutableBytes packet = buffer.first(std::max(used_bytes, packet_bytes));
   const std::size_t padding_bytes = packet.size() - used_bytes;

@@ -52,7 +52,7 @@ TimePoint FailureDetector::update_member(std::size_t index,
   }
   const auto has_answered = [&](const ClientConnection* member) {
     return member != nullptr && member != suspect &&
-           member->get_answered_probe_time() >= suspicion.round_start;
+           member->get_answered_probe_time(suspect->is_blocked()) >= suspicion.round_start;
   };
   const TimePoint round_end = suspicion.round_start + suspicion.round_length;
   if (suspicion.late_since != suspect->get_late_since()) {
@@ -77,7 +77,7 @@ TimePoint FailureDetector::update_member(std::size_t index,
       std::max(suspicion.round_length, 2 * get_round_timeout(*suspect, members, quorum_count));
   // The suspect is probed too, because its own timer may have backed off during an outage.
   for (ClientConnection* const member : members) {
-    if (member != nullptr && !has_answered(member)) member->request_probe();
+    if (member != nullptr && !has_answered(member)) member->request_probe(suspect->is_blocked());
   }
   return now +
          std::max(suspicion.round_length, std::min(now - suspicion.round_start, kSweepInterval));

@@ -155,10 +155,11 @@ MessageSender::AckResult MessageSender::record_acknowledgment(
     if (number < received_below || number >= ranges.front().begin) {
       result.acknowledged_packet_count += is_new_packet;
       result.largest_packet_bytes =
-          std::max<std::uint32_t>(result.largest_packet_bytes, fragment.end_in_packet_bytes);
+          std::max(result.largest_packet_bytes, fragment.end_in_packet_bytes);
       release_fragment(fragment);
     } else {
       result.lost_packet_count += is_new_packet;
+      result.largest_lost_bytes = std::max(result.largest_lost_bytes, fragment.end_in_packet_bytes);
       lost_fragments_.push_back(fragment);
     }
   }

@@ -49,7 +49,9 @@ class MessageSender {
   struct AckResult {
     std::uint32_t acknowledged_packet_count = 0;
     std::uint32_t lost_packet_count = 0;
-    std::uint32_t largest_packet_bytes = 0;  // Of those acknowledged, less its header and tag.
+    // The largest acknowledged packet and the largest lost one, less their header and tag.
+    std::uint16_t largest_packet_bytes = 0;
+    std::uint16_t largest_lost_bytes = 0;
   };
 
   explicit MessageSender(Pools& pools) : pools_(pools) {}

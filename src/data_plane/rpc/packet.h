@@ -47,6 +47,9 @@ inline constexpr std::uint8_t kFlagWindowFull = 1U << 1;
 inline constexpr std::uint8_t kFlagTimestamp = 1U << 2;  // timestamp_us is valid.
 // A 32-bit count and that many AckRanges follow the header.
 inline constexpr std::uint8_t kFlagAckRanges = 1U << 3;
+// The sender has lost a packet above kSmallPacketBytesMax, and none has arrived since.
+inline constexpr std::uint8_t kFlagLargeLoss = 1U << 4;
+inline constexpr std::size_t kSmallPacketBytesMax = kBasePacketBytes / 2;
 
 struct PacketHeader {
   PacketType type{};

@@ -41,7 +41,7 @@ class PathMtu {
   void record_delivery(Direction direction, std::size_t packet_bytes) {
     const std::size_t lower_bytes = packet_bytes_ > ethernet_bytes_    ? ethernet_bytes_
                                     : packet_bytes_ > kBasePacketBytes ? kBasePacketBytes
-                                                                       : kBasePacketBytes / 2;
+                                                                       : kSmallPacketBytesMax;
     if (packet_bytes > lower_bytes) loss_streaks_[static_cast<std::size_t>(direction)] = 0;
   }
   // Returns whether the caller is to send probes now. A false alarm costs one round trip with small

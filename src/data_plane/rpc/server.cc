@@ -51,6 +51,8 @@ void ServerConnection::on_message(const Message& message) {
 
 void ServerConnection::on_arrival(const Arrival& arrival) {
   const PacketHeader& header = arrival.header;
+  if (arrival.ack.largest_packet_bytes > kSmallPacketBytesMax) has_large_loss_ = false;
+  if (arrival.ack.largest_lost_bytes > kSmallPacketBytesMax) has_large_loss_ = true;
   if (arrival.is_newest) {
     receive_time_ = get_time();
     client_timestamp_us_ = header.timestamp_us;
@@ -74,6 +76,7 @@ void ServerConnection::complete_header(PacketHeader& header) {
   const std::uint64_t free_bytes = bytes_max - std::min(2 * server_.held_bytes_, bytes_max);
   header.window_kib = std::min<std::uint64_t>(free_bytes / 8 / 1024, UINT16_MAX);
   header.server_status = server_.status_;
+  if (has_large_loss_) header.flags |= kFlagLargeLoss;
   if (const Duration hold_time = get_time() - receive_time_; hold_time < kTimestampHoldTimeMax) {
     header.flags |= kFlagTimestamp;
     header.timestamp_us = client_timestamp_us_ + hold_time / 1us;

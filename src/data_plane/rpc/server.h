@@ -57,6 +57,7 @@ class ServerConnection final : public Connection {
   std::uint32_t client_timestamp_us_ = 0;
   bool is_authenticated_ = false;
   bool is_closed_ = false;
+  bool has_large_loss_ = false;  // See kFlagLargeLoss.
 
   const TimePoint start_time_;
   const Greeting hello_;

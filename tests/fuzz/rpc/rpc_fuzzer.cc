@@ -35,7 +35,8 @@ class RpcProgram final : private io::SocketObserver {
     }
     while (!input_.is_exhausted()) {
       run_step();
-      world_.loop.run_for(input_.PickValueInArray<Duration>({0us, 60us, 60us, 2ms, 300ms}));
+      world_.loop.run_for(
+          input_.PickValueInArray<Duration>({0us, 60us, 60us, 60us, 60us, 2ms, 300ms}));
       KEEL_ASSERT(echo_.server->get_held_bytes() <= kHeldBytesMax);
     }
     const std::size_t reply_count = bystander_.latencies.size();
@@ -100,7 +101,7 @@ class RpcProgram final : private io::SocketObserver {
     }
     PacketHeader header = peer_.make_header(input_.PickValueInArray(
         {PacketType::kData, PacketType::kData, PacketType::kProbe, PacketType::kProbeAnswer}));
-    header.flags = input_.take_below(16);
+    header.flags = input_.take_below(32);
     header.number += input_.take_below(3);
     header.tracked_from -= input_.take_below(8);
     header.received_below = received_end_ - input_.take_below(8);

@@ -64,6 +64,19 @@ TEST_P(CongestionTest, EightConnectionsShareALink) {
   EXPECT_LE(to_microseconds(caller.get_latency(0.99)), 1000);
 }
 
+TEST_P(CongestionTest, ConnectionsDoNotTakeEachOthersQueueForJitter) {
+  world.network.set_options({.latency = {15us, 35us, 0},
+                             .buffer_bytes = 4 << 20,
+                             .link_bytes_per_second = kGigabitBytesPerSecond});
+  std::deque<Caller> others;
+  for (int index = 0; index < 6; ++index) others.emplace_back(core, echo.endpoint);
+  connect();
+  for (Caller& other : others) other.set_closed_loop(GetParam(), 64);
+  caller.start_open_loop(get_small_call(), 5ms, 400);
+  world.loop.run_for(2s);
+  EXPECT_LE(to_microseconds(caller.get_latency(0.9)), 3000);
+}
+
 TEST_P(CongestionTest, BulkFillsALinkWithARoundTripOf20Ms) {
   world.network.set_host_link(kClientHost,
                               {.delay = 10ms, .bytes_per_second = kGigabitBytesPerSecond});
@@ -85,7 +98,9 @@ TEST_P(CongestionTest, BulkRecoversWhenThePathBecomesLonger) {
   EXPECT_GE(measure_rate(1s), 0.9 * kGigabitBytesPerSecond / 5);
 }
 
-TEST_P(CongestionTest, JitterFarAboveTheTargetDoesNotStarveBulk) {
+// A window that filled this link would also let connections raise each other's target. See
+// journal/congestion-window.md.
+TEST_P(CongestionTest, JitterFarAboveTheTargetLeavesTheMinimumWindow) {
   world.network.set_host_link(kClientHost, {.bytes_per_second = kGigabitBytesPerSecond / 5});
   connect();
   // The packets keep their order, and mostly wait for several milliseconds.
@@ -98,7 +113,7 @@ TEST_P(CongestionTest, JitterFarAboveTheTargetDoesNotStarveBulk) {
   });
   caller.set_closed_loop(GetParam(), 32);
   world.loop.run_for(2s);
-  EXPECT_GE(measure_rate(5s), 0.5 * kGigabitBytesPerSecond / 5);
+  EXPECT_GE(measure_rate(5s), CongestionWindow::kBytesMin / 0.004);
   world.network.set_packet_filter(nullptr);
 }
 

@@ -136,6 +136,19 @@ TEST_F(FailureDetectorTest, DeadMemberIsLeftAlsoBehindAStallingLink) {
   world.network.set_packet_filter(nullptr);
 }
 
+TEST_F(FailureDetectorTest, LinkThatPassesOnlyTinyPacketsCountsOnlyAgainstItsOwnMember) {
+  core.is_tcp_refused = true;
+  start_writes(0);
+  world.network.set_host_link(kClientHost, {.mtu_bytes = 576});
+  callers[0].post_calls(kWrite);
+  world.loop.run_for(300ms);
+  EXPECT_EQ(get_worst_verdict(), Verdict::kLate);
+
+  world.network.set_host_link(kClientHost, {});
+  world.network.set_host_link(get_host(0), {.mtu_bytes = 576});
+  EXPECT_TRUE(wait_for_verdict(0, Verdict::kFailed, 1s));
+}
+
 TEST_F(FailureDetectorTest, NoMemberIsLeftWithoutAQuorum) {
   start_writes(100);
   silence_member(0);
