@@ -1,0 +1,70 @@
+# The packet port, and AF_XDP
+
+## Problem
+
+At 300 clients a shard spent 40% of its core in `sendmsg` and 8% in `recvmmsg`. A bare server needed 12.9 µs a request on
+kernel UDP, and 4.4 µs on AF_XDP with a spare core for the delivery. The socket interface, `DatagramSocket`, could not carry
+AF_XDP without copies: the caller owned the buffers, and each `send` was a system call.
+
+## Design
+
+`io::PacketPort` lends receive and send buffers, and sends at `flush_packets`. Kernel UDP, AF_XDP and the simulator
+implement it, and one contract test runs on all three, at two MTUs and on both IP versions.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Fragments, IP options, other queues, clients on the same host | A kernel socket on the same port receives them, and sends what exceeds the MTU | Reassembly in the port: 30 s timers and memory limits for a path that is slow anyway. Dropping them: today's transport sends 8,900 bytes on any MTU, and a missing flow rule would be an outage |
+| The destination's MAC address | The source of that host's last frame, in a direct-mapped cache. A miss, or a last packet through the kernel, sends through the kernel | Netlink queries: they can wait for the RTNL lock, so they need a thread, a queue and an expiry. `bpf_fib_lookup` in the program: it refuses unless the interface forwards. Neither was built |
+| A frame of two or three chunks | Move the later fragments over the headroom, if the chunks are adjacent | Two spans in the interface: every parser would pay for it |
+| Checksums | Computed and verified in software | Zero checksums: IPv6 forbids them. Offload through XDP metadata needs Linux 6.8 and a few drivers |
+| Attaching | A BPF link, which ends with the process | libxdp's dispatcher: it pins the program, so it survives a kill |
+| The program | 40 lines of C, compiled by clang and embedded | Instructions as an array: no build dependency, but unreadable |
+| `keel dev` | A namespace for each shard, which only the shard's thread enters | A namespace for each node: its heartbeats and metrics would leave 127.0.0.1, and its veths would answer each other's ARP |
+
+The shard only ever answers, so learning addresses is enough. A forged frame on the same link can redirect one host's replies
+until that host's next packet, which forged ARP can do for longer.
+
+The module `common/xdp` is linked only into the node, so libkeel gains no dependency.
+
+## What we ran into
+
+- **veth delivers unfinished checksums.** With offload, the sender stores only the pseudo-header's sum, and XDP cannot see that
+  state. The parser accepts exactly that value. A damaged frame has it with the same chance, 1 in 65,536, as a correct sum.
+- **A killed node's queue stays busy,** because the kernel frees it from a work queue, and `keel-teardown` keeps the rings
+  mapped. The node retries `EBUSY` for 10 s. `keel dev start` takes 0.24 to 0.30 s, against 0.18 to 0.23 s on UDP.
+- **Wrong guess:** detaching the program would delay the reset of a killed node's TCP connections. A client sees it after
+  0.3 to 0.6 ms with either port.
+- **The development network uses 127.128.0.0/9,** with `route_localnet`. With 198.18.0.0/15, a client that outlived its
+  cluster would have sent to the default gateway.
+- **A bridge was the first topology.** It and its netfilter hooks ran on the shard's core for each reply, and were at least
+  6% of the probe's samples. The host now routes between the veths.
+- **`keel bench` waited for a restarted node on 127.0.0.1,** which no test with `keel dev start` showed.
+- **The probe once sent without end.** It added a field of every received datagram to its reply count, and the likely cause
+  is another cluster's datagram for a reused port. It now checks the source, asserts on the field, and has not failed since.
+- **`COOP_TASKRUN` relied on a system call in each iteration.** The file device now sets `TASKRUN_FLAG`.
+
+## What each change gains
+
+`keel_packet_probe`: the server's busy time for a request of 0.7 reads, 0.6 writes and 0.7 epoch checks. Five alternating
+runs on three CPUs of a machine whose other CPUs were compiling, so the runs vary by ±15% and only large effects show.
+
+| Variant | Median µs | Range |
+|---|---|---|
+| Kernel UDP on loopback, a flush for each reply | 11.3 | 10.5 to 13.3 |
+| The same, polling with `recvmmsg` instead of `ppoll` | 11.9 | 10.2 to 13.0 |
+| **AF_XDP with a NIC core** | **6.6** | 5.1 to 7.9 |
+| With `epoll_wait` in every iteration instead of every 20 µs | 7.1 | 6.5 to 8.5 |
+| Copying each frame of two chunks instead of moving its tail | 6.7 | 6.5 to 8.1 |
+| Without the UDP checksum of replies | 6.4 | 6.0 to 7.5 |
+| A short first descriptor and a full second one, instead of the reverse | 7.7 | 6.6 to 8.7 |
+| Reclaiming send slots after 64 frames instead of 16 | 6.6 | 6.4 to 7.9 |
+
+Only the back end itself is clearly outside the noise. Polling with `recvmmsg` was dropped: it needs a second batch state in
+the port, and gained nothing here.
+
+## What stands in the way
+
+On veth, AF_XDP has only copy mode, in which `sendto` builds a socket buffer for each frame. So a shard still makes one system
+call for each flush, and that call is the largest part of the probe's busy time. Another 5% of the samples are interrupts by
+which the client's CPU returns those buffers to the shard's (`skb_defer_max`). A zero-copy driver has neither cost, and wants a
+system call only while it sleeps; no such NIC was available.
