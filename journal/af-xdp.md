@@ -43,6 +43,10 @@ The module `common/xdp` is linked only into the node, so libkeel gains no depend
   is another cluster's datagram for a reused port. It now checks the source, asserts on the field, and has not failed since.
 - **`COOP_TASKRUN` relied on a system call in each iteration.** The file device now sets `TASKRUN_FLAG`.
 
+The tests fail with a wrong GSO boundary, a wrong pseudo-header, a missing DF bit and an unused neighbor cache. They pass
+without the check that a frame's chunks are adjacent: on veth that is false only at the end of the receive chunks, where the
+misplaced bytes land in an unused send slot. A zero-copy driver may reorder chunks, and needs the check.
+
 ## What each change gains
 
 `keel_packet_probe`: the server's busy time for a request of 0.7 reads, 0.6 writes and 0.7 epoch checks. Five alternating

@@ -64,17 +64,18 @@ TEST_F(XdpPortTest, RecoversFromAnOverflowOfItsReceiveRing) {
   VethPortPair pair{{}};
   expect_round_trip(pair, pair.get_client());
   // With three chunks for each frame, the chunks run out in the middle of one.
-  const Payload payload = make_payload(8952, 1);
-  for (int count = 0; count < 1000; ++count)
-    pair.get_client().send_payloads(pair.server_endpoint, {payload});
   Peer& server = pair.get_server();
-  while (pair.reactor.run_once(0s)) server.receive_batch();
-  EXPECT_GT(server.payloads.size(), 600);
-  EXPECT_LT(server.payloads.size(), 1000);
-  EXPECT_EQ(std::ranges::count(server.payloads, payload), server.payloads.size());
-  server.payloads.clear();
-  for (int count = 0; count < 1000; ++count)
-    ASSERT_NO_FATAL_FAILURE(expect_round_trip(pair, pair.get_client(), 8000 + count % 900));
+  for (int round = 0; round < 3; ++round) {
+    for (int index = 0; index < 1000; ++index)
+      pair.get_client().send_payloads(pair.server_endpoint, {make_payload(8952, index)});
+    while (pair.reactor.run_once(0s)) server.receive_batch();
+    EXPECT_GT(server.payloads.size(), 600);
+    EXPECT_LT(server.payloads.size(), 1000);
+    for (std::size_t index = 0; index < server.payloads.size(); ++index)
+      ASSERT_TRUE(server.payloads[index] == make_payload(8952, index)) << index;
+    server.payloads.clear();
+    expect_round_trip(pair, pair.get_client());
+  }
 }
 
 TEST_F(XdpPortTest, RestartsAtOnce) {
