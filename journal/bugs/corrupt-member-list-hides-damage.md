@@ -1,7 +1,7 @@
 # Irreparable members hid another volume's corrupt block
 
 Script: `corrupt_member_list_hides_damage`, found by a model that tested [the reports of lost blocks](rebuild-hides-lost-blocks.md). The bug is older
-than they are. It is fixed for damage that is newer than the irreparable members'.
+than they are. This fix covered only damage that is newer than the irreparable members'. [A later redesign](known-damage-is-forgotten.md) replaced it and its tests.
 
 **Symptom.** An image with a lost block had 100 clones. The scrubber found a corrupt block in an unrelated detached volume of that store. The volume stayed `clean`
 and was not repaired, and the loss of its other replica destroyed the block.

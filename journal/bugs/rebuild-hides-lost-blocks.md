@@ -38,7 +38,7 @@ never cleared, so each restart and each clone of a volume that was once damaged 
 
 ## What remains
 
-In these cases only a read or the scrubber finds the blocks, as it finds any other damage:
+In these cases only a read or the scrubber found the blocks. [A later redesign](known-damage-is-forgotten.md) closed all five.
 
 - The saved list is full, and the node restarts before the repair.
 - The node crashes between a fork and the checkpoint that its report starts.

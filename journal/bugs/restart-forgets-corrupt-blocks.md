@@ -21,6 +21,6 @@ without the list has an empty one, and 37dcc9b ignores the bytes after the scrub
 **Cost.** One checkpoint when a member becomes corrupt, and up to 41 more pages in each checkpoint until the repair.
 
 **Limits.** A crash before that checkpoint still forgets the member. It starts with the next heartbeat, but in a store that is being written only once no read has had a temporary error for 5 s.
-The list has at most 4,096 entries.
+The list had at most 4,096 entries, until [a later redesign](known-damage-is-forgotten.md).
 
 **Tests.** `ReadErrorTest.RestartKeepsTheReportOfACorruptBlock`, `CorruptMapPageTest.RestartKeepsItsReportUntilTheRepair`, `CorruptRangesTest`, and the mutation `restart_forgets_corrupt_blocks`.

@@ -1,7 +1,7 @@
 # A corrupt block that a snapshot's read finds stays corrupt in the volume
 
 Scripts: `snapshot_read_leaves_corruption`, found by a model that tested the store, and `shared_bad_sector_hangs_shard` and `backup_read_error_fills_store`,
-found by one that tested the fix.
+found by one that tested the fix. [A later redesign](known-damage-is-forgotten.md) replaced this fix, and removed its limits.
 
 **Symptom.** A read of an attached snapshot finds a corrupt block, and the block counts as repaired. The volume and the snapshot keep the corrupt copy and are `clean`,
 so the loss of the other replica destroys the block. The same holds between clones and their parents.

@@ -30,7 +30,6 @@ HeartbeatThread::HeartbeatThread(const NodeConfig& node, std::deque<ShardThread>
       store_marker_(node),
       effect_revision_file_(node),
       generation_file_(node),
-      corrupt_member_filters_(shards.size()),
       stop_signal_(stop_request_.get_future()),
       thread_(
           reactor::start_thread_on_cpus("keel-heartbeat", cpus, [this] { send_heartbeats(); })) {}
@@ -78,8 +77,6 @@ bool HeartbeatThread::collect_reports() {
       heartbeat_.offline_shards.push_back(*report.offline);
     } else {
       api::StoreHeartbeat& store = heartbeat_.stores.emplace_back(report.heartbeat);
-      std::vector<MemberId>& corrupt_ids = store.statistics.corrupt_member_ids;
-      corrupt_ids = corrupt_member_filters_[reports.size() - 1].select_members(corrupt_ids);
       api::truncate_lists(store, shards_.size());
       if (report.inventory) heartbeat_.inventories.push_back(*report.inventory);
     }

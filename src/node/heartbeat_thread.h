@@ -8,7 +8,6 @@
 
 #include "control_plane/api/control_client.h"
 #include "node/allocation_filter.h"
-#include "node/corrupt_member_filter.h"
 #include "node/effect_revision_file.h"
 #include "node/generation_file.h"
 #include "node/shard_thread.h"
@@ -51,7 +50,6 @@ class HeartbeatThread {
   EffectRevisionFile effect_revision_file_;
   GenerationFile generation_file_;
   AllocationFilter allocation_filter_{BootClock::now()};
-  std::vector<CorruptMemberFilter> corrupt_member_filters_;  // For each shard.
   std::string last_error_;
   mutable std::mutex report_mutex_;
   NodeReport node_report_;

@@ -99,6 +99,32 @@ def test_read_of_a_corrupt_block_is_served_by_the_other_replica_and_repairs_it(
     disk.verify_volume()
 
 
+def test_read_of_a_corrupt_block_repairs_the_detached_clones_that_share_it(start_cluster):
+    cluster = start_cluster(media="ram")
+    disk = create_filled_volume(cluster, size="1MiB")
+    victim, other_replica, _ = cluster.get_stripe_nodes("data")
+    cluster.run_keel("snapshot", "create", "data", "base")
+    clone_names = [f"clone-{index}" for index in range(3)]
+    for name in clone_names:
+        cluster.run_keel("volume", "clone", "data@base", name)
+        disk.connect(cluster.attach_volume(name))
+        cluster.detach_and_wait_until_clean(name)
+    disk.connect(cluster.attach_volume("data"))
+
+    corrupt_data_blocks(cluster, [victim, other_replica], [victim], 1)
+
+    def read_from_both_replicas():
+        disk.verify_volume()
+        disk.read_range(0, BLOCK_BYTES)
+    wait_for_repairs(cluster, victim, 1, read_from_both_replicas)
+
+    cluster.wait_until_healthy()
+    cluster.run_dev("kill", other_replica)
+    for name in clone_names:
+        disk.connect(cluster.attach_volume(name))
+        disk.verify_volume()
+
+
 @pytest.mark.parametrize("is_attached", [True, False], ids=["attached", "detached"])
 def test_scrub_repairs_blocks_that_nobody_reads(start_cluster, is_attached):
     cluster = start_cluster(media="ram")

@@ -16,10 +16,9 @@
 namespace keel::api {
 
 inline constexpr std::size_t kNodeShardCountMax = 256;
-// The controller keeps this many of a store's corrupt_member_ids.
-inline constexpr std::size_t kCorruptMemberCountMax = 64;
-
-// It keeps this many holder_silences of all stores of a node.
+// The controller keeps this many corrupt_member_ids of all stores of a node,
+inline constexpr std::size_t kCorruptMemberCountMax = 16'384;
+// and this many holder_silences.
 inline constexpr std::size_t kHolderSilenceCountMax = 16'384;
 
 struct StoreHeartbeat {
@@ -39,7 +38,13 @@ struct StoreHeartbeat {
   bool has_slow_device = false;          // See media::MonitoredDevice.
   std::optional<bool> is_waiting_for_space{};  // See io::Device. Absent means false.
   std::optional<bool> has_failing_device{};    // See store::DeviceHealth. Absent means false.
+  // The lowest corrupt member that statistics.corrupt_member_ids omits, if any.
+  std::optional<MemberId> first_omitted_member_id{};
 };
+
+// Whether the member is listed as corrupt, or may be one that the list omits. Requires
+// truncate_lists.
+bool may_be_corrupt(const StoreHeartbeat& store, MemberId member_id);
 
 // Shortens the lists of one of a node's `store_count` stores, so that neither the heartbeat nor the
 // node's record exceeds a size limit. The shortest silences are kept.

@@ -36,7 +36,7 @@ KEEL_JSON_FIELDS(ReservedDemand, demand_iops, unmet_iops, served_iops, busiest_m
 KEEL_JSON_FIELDS(StoreHeartbeat, store_id, generation, endpoint, capacity_iops,
                  replica_cost_percent, capacity_bytes, used_bytes, reconciled_revision, statistics,
                  demand, overcommitted_iops, has_slow_device, is_waiting_for_space,
-                 has_failing_device);
+                 has_failing_device, first_omitted_member_id);
 KEEL_JSON_FIELDS(StoreGeneration, store_id, generation);
 KEEL_JSON_FIELDS(wire::StandbyInfo, attach_epoch, is_source, holder);
 KEEL_JSON_FIELDS(wire::AbsentMember, member_id, lease_epoch, last_sequence);

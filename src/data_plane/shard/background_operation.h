@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "data_plane/shard/shard_context.h"
+#include "data_plane/shard/damage_report.h"
 
 namespace keel::shard {
 
@@ -14,7 +14,8 @@ template <typename Operation>
 class BackgroundOperation final : private Task {
  public:
   // `timer` runs after each completion.
-  BackgroundOperation(ShardContext& context, Timer& timer) : context_(context), timer_(timer) {}
+  BackgroundOperation(ShardContext& context, Timer& timer, Finder finder = Finder::kBackground)
+      : context_(context), timer_(timer), finder_(finder) {}
 
   Operation& get_operation() { return operation_; }
   bool is_pending() const { return member_ != nullptr; }
@@ -59,13 +60,13 @@ class BackgroundOperation final : private Task {
   void finish() {
     if constexpr (kIsRead) {
       if (!member_->is_deleted() && tail_sequence_) {
-        member_->corrupt_blocks.record_tail_read(operation_);
+        report_tail_damage(context_, *member_, operation_, *tail_sequence_);
       } else if (!member_->is_deleted()) {
-        member_->corrupt_blocks.record_read(operation_, member_->get_protocol());
+        report_damage(context_, *member_, operation_, finder_);
       }
       operation_.data = {};
     } else if (!member_->is_deleted()) {
-      member_->corrupt_blocks.record_list(operation_);
+      report_damage(context_, *member_, operation_, finder_);
     }
     context_.dispatcher.release(*this);
     member_.reset();
@@ -74,6 +75,7 @@ class BackgroundOperation final : private Task {
 
   ShardContext& context_;
   Timer& timer_;
+  const Finder finder_;
   std::shared_ptr<HostedMember> member_;
   std::optional<Sequence> tail_sequence_;
   ObservedOperation operation_{*this};

@@ -63,13 +63,21 @@ bool FamilySync::import_through(Sequence sequence) {
   sources = select_sources(sequence);
   if (sources.empty() || context_.members.is_full(member_)) return true;
   member_.is_importing = is_importing_ = true;
+  inherit_damage();
   context_.store.import_blocks(*this);
   return false;
 }
 
 void FamilySync::on_completion() {
   member_.is_importing = is_importing_ = false;
+  inherit_damage();  // A repair may have checked the member before the import took effect.
   context_.timers.schedule(timer_, kImmediately);
+}
+
+void FamilySync::inherit_damage() {
+  if (member_.is_deleted()) return;
+  for (const ImportSource& source : sources)
+    context_.members.get_damage_table().inherit_damage(member_id, source.member_id);
 }
 
 // Each relative has overwritten other blocks, so a few together have nearly all shared versions.

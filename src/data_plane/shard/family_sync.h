@@ -31,6 +31,7 @@ class FamilySync final : public ListNode<FamilySync>, private store::ImportOpera
  private:
   void on_completion() override;
   std::vector<store::ImportSource> select_sources(Sequence sequence) const;
+  void inherit_damage();
   void wake_waiting_syncs();
 
   ShardContext& context_;

@@ -6,7 +6,7 @@
 #include "common/model/quorum.h"
 #include "data_plane/qos/arrival_curve.h"
 #include "data_plane/replication/member.h"
-#include "data_plane/shard/corrupt_blocks.h"
+#include "data_plane/shard/corruption_ids.h"
 #include "data_plane/shard/dispatcher.h"
 #include "data_plane/shard/pull_admission.h"
 #include "data_plane/shard/unwritten_ranges.h"
@@ -37,7 +37,7 @@ struct HostedVolume : ListNode<HostedVolume> {
 class HostedMember {
  public:
   HostedMember(store::MemberStore& store, TimePoint now)
-      : corrupt_blocks(static_cast<wire::CorruptionId>(now.time_since_epoch().count())),
+      : corruption_ids(static_cast<wire::CorruptionId>(now.time_since_epoch().count())),
         protocol_(store) {}
 
   bool is_deleted() const { return is_deleted_; }
@@ -61,7 +61,7 @@ class HostedMember {
   Ancestors ancestors{};            // According to the capability that last opened it.
   bool is_writable = false;         // Likewise.
   bool is_read_only = false;        // Likewise. Neither is set before the first open.
-  CorruptBlocks corrupt_blocks;
+  CorruptionIds corruption_ids;
   UnwrittenRanges unwritten_ranges;  // From the last repair, for the next.
   std::uint64_t stripe_block_count = 0;
   std::uint64_t excess_block_count = 0;  // What a witness held above its quota when last counted.

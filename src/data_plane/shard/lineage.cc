@@ -20,9 +20,4 @@ Sequence Lineage::find_shared_sequence(const Lineage& other) const {
   return {};
 }
 
-bool Lineage::has_ancestor(VolumeId volume_id) const {
-  return std::ranges::count(origins_.begin() + 1, origins_.end(), volume_id, &Origin::volume_id) >
-         0;
-}
-
 }  // namespace keel::shard

@@ -15,8 +15,6 @@ class Lineage {
   // Returns a sequence up to which both stripes have the same writes. It is zero if they are
   // unrelated, and also if they are the same stripe, whose former members may have diverged.
   Sequence find_shared_sequence(const Lineage& other) const;
-  // Whether `volume_id` is the volume's parent or another of its ancestors.
-  bool has_ancestor(VolumeId volume_id) const;
 
  private:
   std::uint32_t stripe_index_;

@@ -3,9 +3,8 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
-#include <iterator>
-#include <set>
 
+#include "data_plane/shard/family_tree.h"
 #include "data_plane/shard/origin.h"
 #include "data_plane/shard/space_limits.h"
 
@@ -30,10 +29,7 @@ std::shared_ptr<HostedMember> MemberTable::find_member(MemberId member_id) {
   store::MemberStore* const member_store = store_.find_member(member_id);
   if (member_store == nullptr) return nullptr;
   auto& member = members_[member_id];
-  if (member) return member;
-  member = std::make_shared<HostedMember>(*member_store, timers_.get_time());
-  for (const store::CorruptRange& range : find_saved_ranges(member_id))
-    member->corrupt_blocks.restore_range(range);
+  if (!member) member = std::make_shared<HostedMember>(*member_store, timers_.get_time());
   return member;
 }
 
@@ -268,55 +264,55 @@ void MemberTable::advance_survey(MemberSurvey& survey, std::size_t member_count_
   if (!survey.is_complete) return;
   const TimePoint now = timers_.get_time();
   survey.activity_interval = now - std::exchange(measurement_time_, now);
-  save_corrupt_blocks(survey.corrupt_member_ids);
+  damage_table_.erase_deleted_members();
+  survey.corrupt_member_ids = damage_table_.list_member_ids();
+  damage_table_.save_ranges();
 }
 
 void MemberTable::fork_member(store::MemberStore& member) {
-  const store::MemberStore* const parent = fork_from_origin(store_, member);
-  if (parent == nullptr) return;
-  const CorruptBlocks& blocks = find_member(parent->get_record().member_id)->corrupt_blocks;
-  for (auto range = blocks.find_lost_range(0); range;
-       range = blocks.find_lost_range(range->end_block)) {
-    report_lost_range(member.get_record().member_id, *range);
-  }
+  fork_from_origin(store_, member);
+  collect_lost_ranges();
 }
 
 void MemberTable::collect_lost_ranges() {
-  for (const auto& [member_id, first_block, end_block] : store_.take_lost_ranges())
-    report_lost_range(member_id, {first_block, end_block});
+  for (const store::LostRange& range : store_.take_lost_ranges()) {
+    if (range.parent_id != MemberId{}) {
+      damage_table_.inherit_damage(range.member_id, range.parent_id);
+      continue;
+    }
+    damage_table_.report_range(range.member_id, DamageKind::kLost,
+                               {range.first_block, range.end_block});
+    const store::MemberStore* const member = store_.find_member(range.member_id);
+    if (member == nullptr || range.page_sequence == Sequence{}) continue;
+    const Extent extent{range.page_sequence, range.first_block, range.end_block - range.first_block,
+                        ExtentKind::kLost};
+    report_to_relatives(*member, {&extent, 1});
+  }
 }
 
-// A checkpoint before the next survey may drop the log record of the loss, so it must save `range`.
-void MemberTable::report_lost_range(MemberId member_id, const BlockRange& range) {
-  const auto member = find_member(member_id);
-  if (!member || !member->corrupt_blocks.add_lost_range(range)) return;
-  std::set member_ids{member_id};
-  for (const store::CorruptRange& saved : store_.get_corrupt_ranges())
-    member_ids.insert(saved.member_id);
-  save_corrupt_blocks(std::vector(member_ids.begin(), member_ids.end()));
-}
+void MemberTable::report_to_relatives(const store::MemberStore& member,
+                                      std::span<const Extent> damaged_extents) {
+  if (damaged_extents.empty()) return;
+  const MemberRecord& record = member.get_record();
+  if (record.role != MemberRole::kReplica) return;
+  const std::vector<store::MemberStore*> stored_members = store_.list_members();
+  FamilyTree tree;
+  for (const store::MemberStore* const other : stored_members) tree.add_member(other->get_record());
+  for (const auto& [member_id, other] : members_)
+    if (other->volume) tree.add_ancestors(other->get_store().get_record(), other->ancestors);
 
-// Each member gets an equal share of the list. The scrubber finds the omitted blocks again.
-void MemberTable::save_corrupt_blocks(std::span<const MemberId> member_ids) {
-  const std::size_t count_max = store_.get_corrupt_range_count_max();
-  member_ids = member_ids.first(std::min(member_ids.size(), count_max));
-  std::vector<store::CorruptRange> ranges;
-  for (const MemberId member_id : member_ids) {
-    const std::size_t share = count_max / member_ids.size();
-    if (const auto entry = members_.find(member_id); entry != members_.end()) {
-      entry->second->corrupt_blocks.export_ranges(member_id, share, ranges);
-    } else {
-      const std::span<const store::CorruptRange> saved = find_saved_ranges(member_id);
-      std::ranges::copy(saved.first(std::min(saved.size(), share)), std::back_inserter(ranges));
+  for (const store::MemberStore* const other : stored_members) {
+    const MemberRecord& relative = other->get_record();
+    if (relative.role != MemberRole::kReplica || relative.stripe_index != record.stripe_index ||
+        other == &member) {
+      continue;
+    }
+    for (const Extent& extent : damaged_extents) {
+      if (!tree.may_share_write(record.volume_id, relative.volume_id, extent.sequence)) continue;
+      damage_table_.report_range(relative.member_id, get_damage_kind(extent),
+                                 {extent.first_block, extent.get_end_block()});
     }
   }
-  store_.set_corrupt_ranges(std::move(ranges));
-}
-
-std::span<const store::CorruptRange> MemberTable::find_saved_ranges(MemberId member_id) const {
-  const std::vector<store::CorruptRange>& ranges = store_.get_corrupt_ranges();
-  return {std::ranges::lower_bound(ranges, member_id, {}, &store::CorruptRange::member_id),
-          std::ranges::upper_bound(ranges, member_id, {}, &store::CorruptRange::member_id)};
 }
 
 void MemberTable::survey_member(const store::MemberStore& member_store, MemberSurvey& survey) {
@@ -331,13 +327,9 @@ void MemberTable::survey_member(const store::MemberStore& member_store, MemberSu
   }
 
   const auto entry = members_.find(member_id);
-  if (entry == members_.end()) {
-    if (!find_saved_ranges(member_id).empty()) survey.corrupt_member_ids.push_back(member_id);
-    return;
-  }
+  if (entry == members_.end()) return;
   HostedMember& member = *entry->second;
   count_witness_blocks(member);  // A checkpoint frees a witness's blocks without any request.
-  if (!member.corrupt_blocks.is_empty()) survey.corrupt_member_ids.push_back(member_id);
   survey.sizes.syncing_bytes += member.syncing_bytes;
   if (member.is_rebuild_source) {
     ++survey.sizes.source_count;

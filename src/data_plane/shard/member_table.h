@@ -7,6 +7,7 @@
 
 #include "common/model/member_list.h"
 #include "data_plane/qos/comparison/selectable_scheduler.h"
+#include "data_plane/shard/damage_table.h"
 #include "data_plane/shard/hosted_member.h"
 #include "data_plane/shard/lineage.h"
 #include "data_plane/shard/member_survey.h"
@@ -22,7 +23,8 @@ class MemberTable {
       : store_(store),
         scheduler_(scheduler),
         timers_(timers),
-        replica_cost_percent_(cost_model.get_replica_cost_percent()) {}
+        replica_cost_percent_(cost_model.get_replica_cost_percent()),
+        damage_table_(store) {}
 
   // Returns null if the store does not have the member.
   std::shared_ptr<HostedMember> find_member(MemberId member_id);
@@ -35,10 +37,16 @@ class MemberTable {
   bool may_be_read_only(const store::MemberStore& member) const;
   // See Shard::reconcile_members.
   void reconcile(const MemberList& list);
-  // Calls fork_from_origin, and reports the parent's lost ranges for `member` too.
+  // Calls fork_from_origin, and reports the parent's damage for `member` too.
   void fork_member(store::MemberStore& member);
+
+  DamageTable& get_damage_table() { return damage_table_; }
   // Reports the result of Store::take_lost_ranges.
   void collect_lost_ranges();
+  // Related replicas share blocks and map pages, but a repair changes only its own member. So this
+  // reports `damaged_extents` of `member` for each replica that may share them.
+  void report_to_relatives(const store::MemberStore& member,
+                           std::span<const Extent> damaged_extents);
 
   void set_serving(HostedMember& member, bool is_serving);
 
@@ -66,9 +74,6 @@ class MemberTable {
   void create_if_new(MemberId member_id, const wire::Capability& capability);
   void count_witness_blocks(HostedMember& member);
   void survey_member(const store::MemberStore& member_store, MemberSurvey& survey);
-  void report_lost_range(MemberId member_id, const BlockRange& range);
-  void save_corrupt_blocks(std::span<const MemberId> member_ids);
-  std::span<const store::CorruptRange> find_saved_ranges(MemberId member_id) const;
   void delete_member(MemberId member_id);
   void update_policy(HostedVolume& volume);
 
@@ -76,6 +81,7 @@ class MemberTable {
   qos::SelectableScheduler& scheduler_;
   const TimerQueue& timers_;
   const std::uint32_t replica_cost_percent_;
+  DamageTable damage_table_;
   std::map<MemberId, std::shared_ptr<HostedMember>> members_;
   std::map<VolumeId, std::weak_ptr<HostedVolume>> volumes_;
   IntrusiveList<HostedVolume, HostedVolume> used_volumes_;  // Since the last take_usage().

@@ -19,17 +19,16 @@ bool lacks_origin(const store::MemberStore& member) {
          member.get_state().settled_through < record.origin.sequence;
 }
 
-const store::MemberStore* fork_from_origin(store::Store& store, store::MemberStore& member) {
-  if (!lacks_origin(member)) return nullptr;
+void fork_from_origin(store::Store& store, store::MemberStore& member) {
+  if (!lacks_origin(member)) return;
   const Origin& origin = member.get_record().origin;
   for (store::MemberStore* const parent : store.list_members()) {
     if (!is_parent_replica(parent->get_record(), member.get_record())) continue;
     // The snapshot is complete, even if its holder never told this replica.
     parent->settle(origin.sequence);
     member.fork_from(*parent);
-    if (!lacks_origin(member)) return parent;
+    if (!lacks_origin(member)) return;
   }
-  return nullptr;
 }
 
 store::MemberStore* find_parent_member(store::Store& store, const store::MemberStore& member) {

@@ -7,9 +7,8 @@ namespace keel::shard {
 // Whether `member` is a replica of a clone that has yet to share or copy the blocks of its origin.
 bool lacks_origin(const store::MemberStore& member);
 
-// If lacks_origin(member), forks it from a replica of its parent in `store`. Returns that
-// replica, or null if there was no fork.
-const store::MemberStore* fork_from_origin(store::Store& store, store::MemberStore& member);
+// If lacks_origin(member), forks it from a replica of its parent in `store`.
+void fork_from_origin(store::Store& store, store::MemberStore& member);
 
 // Returns the parent's member in `store` that has the role of `member` and is the most advanced, or
 // null if there is none.

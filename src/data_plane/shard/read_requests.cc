@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "data_plane/shard/damage_report.h"
 #include "data_plane/shard/origin.h"
-#include "data_plane/shard/shared_corruption.h"
 
 namespace keel::shard {
 
@@ -72,10 +72,8 @@ void ReadRequest::send_blocks() {
   if (header_.type != MessageType::kReadTail) {
     if (!source_.can_send(std::span{read_.blocks}.first(read_.block_count)))
       return finish_with_status(Result::kBehind);
-    HostedMember& source = source_.get_member();
-    report_to_relatives(get_context(), source, read_);
-    // Another member's repair reads all its own corrupt blocks, and needs no identifier.
-    source.corrupt_blocks.record_read(read_, source.get_protocol(), !is_repair());
+    report_damage(get_context(), source_.get_member(), read_,
+                  is_repair() ? Finder::kRepair : Finder::kReader);
   }
   const bool is_pull = header_.type == MessageType::kPullBlocks;
   // A witness may have dropped blocks during the read.
@@ -144,9 +142,8 @@ void ListRequest::on_completion() {
     return finish_with_status(Result::kBehind);
   }
   source_.copy_partial_state(header_);
-  report_to_relatives(get_context(), source_.get_member(), *this);
   const std::optional<wire::CorruptionId> corruption_id =
-      source_.get_member().corrupt_blocks.record_list(*this);
+      report_damage(get_context(), source_.get_member(), *this, Finder::kReader);
   if (corruption_id && header_.type == MessageType::kList) {
     return finish(Result::kCorrupt,
                   {get_object_bytes(wire::make_corrupt_block_info({}, *corruption_id))});

@@ -4,8 +4,21 @@
 #include <numeric>
 
 namespace keel::shard {
+namespace {
 
 using wire::Result;
+
+// Returns up to kChunkBlockCount blocks from `first_block` on.
+std::vector<std::uint64_t> select_batch(const BlockRanges& ranges, std::uint64_t first_block) {
+  std::vector<std::uint64_t> blocks;
+  for (auto range = ranges.find_range(first_block); range && blocks.size() < kChunkBlockCount;
+       range = ranges.find_range(blocks.back() + 1)) {
+    blocks.push_back(range->first_block);
+  }
+  return blocks;
+}
+
+}  // namespace
 
 void RepairRequest::advance() {
   if (has_pending_operation()) return;
@@ -19,17 +32,24 @@ void RepairRequest::advance() {
 // ---- Finding the damaged blocks ----
 
 void RepairRequest::select_blocks() {
-  CorruptBlocks& corrupt_blocks = get_member().corrupt_blocks;
-  if (!lost_range_) batch_ = corrupt_blocks.select_batch(batch_.empty() ? 0 : batch_.back() + 1);
-  if (batch_.empty()) {
-    lost_range_ = corrupt_blocks.find_lost_range(lost_range_ ? lost_range_->end_block : 0);
-  }
+  const DamageTable& table = get_context().members.get_damage_table();
+  const DamageTable::Damage& damage = table.get_damage(get_member_id());
+  if (!lost_range_) batch_ = select_batch(damage.corrupt, batch_.empty() ? 0 : batch_.back() + 1);
+  if (batch_.empty())
+    lost_range_ = damage.lost.find_range(lost_range_ ? lost_range_->end_block : 0);
   unrepaired_block_count_ = 0;
+  damaged_ranges_ = {};
+  report_number_ = damage.report_number;
+  const store::MemberStore& store = get_member().get_store();
+  const bool has_corrupt_tail =
+      store.get_tail_size() > 0 && store.get_tail_extent(0).sequence <= damage.tail_sequence;
+  if ((!batch_.empty() && has_corrupt_tail) || store.has_pending_fork()) report_number_.reset();
   if (!batch_.empty() || lost_range_) return start_layer(kLiveLayer);
 
-  corrupt_blocks.erase_deleted_layers(get_member().get_store());
+  get_member().corruption_ids.erase_deleted_layers(store);
   get_member().unwritten_ranges = std::move(unwritten_ranges_);
-  set_result(has_temporary_error_ && !corrupt_blocks.is_empty() ? Result::kCorrupt : Result::kOk);
+  set_result(has_temporary_error_ && table.has_damage(get_member_id()) ? Result::kCorrupt
+                                                                       : Result::kOk);
 }
 
 void RepairRequest::start_layer(Sequence layer) {
@@ -57,8 +77,9 @@ void RepairRequest::start_check() {
 
 void RepairRequest::collect_damaged_extents() {
   damaged_extents_.clear();
-  has_temporary_error_ |= lost_range_ ? local_list_.get_operation().has_temporary_error
-                                      : local_read_.get_operation().has_temporary_error;
+  const bool is_temporary = lost_range_ ? local_list_.get_operation().has_temporary_error
+                                        : local_read_.get_operation().has_temporary_error;
+  has_temporary_error_ |= is_temporary;
   if (lost_range_) {
     checked_end_ = local_list_.get_operation().next_block;
     for (Extent extent : local_list_.get_operation().extents) {
@@ -75,9 +96,16 @@ void RepairRequest::collect_damaged_extents() {
       damaged_extents_.push_back({block.sequence, batch_[index], 1});
     }
   }
-  for (const Extent& extent : damaged_extents_) unrepaired_block_count_ += extent.block_count;
-  // If the map page loads again, copies would only unshare its blocks between the layers.
-  if (lost_range_ && local_list_.get_operation().has_temporary_error) damaged_extents_.clear();
+  for (const Extent& extent : damaged_extents_) {
+    unrepaired_block_count_ += extent.block_count;
+    damaged_ranges_.add_range({extent.first_block, extent.get_end_block()});
+  }
+  // If the error ends, copies would only unshare the blocks between layers and relatives. So only
+  // the data blocks that this member has failed to read are copied before it is final.
+  std::erase_if(damaged_extents_, [&](const Extent& extent) {
+    return is_temporary &&
+           (lost_range_ || !get_member().corruption_ids.has_block(extent.first_block));
+  });
 
   step_ = Step::kCopying;
   extent_index_ = 0;
@@ -91,10 +119,17 @@ void RepairRequest::finish_layer() {
   const store::MemberStore& store = get_member().get_store();
   const std::size_t index = store.find_layer_index(layer_);
   if (index > 0) return start_layer(store.describe_snapshot(index - 1).sequence);
-  if (lost_range_ && unrepaired_block_count_ == 0) {
-    get_member().corrupt_blocks.erase_lost_range(*lost_range_);
-  }
+  complete_check();
   select_blocks();
+}
+
+void RepairRequest::complete_check() {
+  if (!report_number_) return;
+  if (unrepaired_block_count_ == 0) damaged_ranges_ = {};
+  get_context().members.get_damage_table().complete_check(
+      get_member_id(), lost_range_ ? DamageKind::kLost : DamageKind::kCorrupt,
+      lost_range_ ? *lost_range_ : BlockRange{batch_.front(), batch_.back() + 1}, damaged_ranges_,
+      *report_number_);
 }
 
 // ---- Copying them ----
@@ -174,8 +209,8 @@ bool RepairRequest::store_write(Write write) {
       !member.get_store().repair(std::move(write), layer_)) {
     return false;
   }
-  member.corrupt_blocks.record_repair(extent, layer_);
-  if (lost_range_) member.corrupt_blocks.renew_loss_id();
+  member.corruption_ids.record_repair(extent, layer_);
+  if (lost_range_) member.corruption_ids.renew_loss_id();
   unrepaired_block_count_ -= extent.block_count;
   get_context().statistics.repaired_block_count += extent.get_data_block_count();
   return true;

@@ -14,16 +14,15 @@ namespace keel::shard {
 // write to the block lies between the two sequences. Such a copy is stored with the damaged block's
 // sequence, so that sequences never decrease.
 //
-// Layers share blocks, so a block that is damaged in one is checked in all. The oldest comes last:
-// it is where the next scrub finds the block again after an interrupted repair.
+// It checks the member's ranges in the DamageTable. Layers share blocks, so it checks each in all.
 //
 // The result is kCorrupt if blocks remain that may yet become readable, here or at the source.
 class RepairRequest : public PullRequest {
  public:
   RepairRequest(Session& session, const wire::FrameHeader& header)
       : PullRequest(session, header),
-        local_read_(session.context, timer_),
-        local_list_(session.context, timer_) {}
+        local_read_(session.context, timer_, Finder::kRepair),
+        local_list_(session.context, timer_, Finder::kRepair) {}
 
  private:
   enum class Step : std::uint8_t { kSelecting, kChecking, kCopying };
@@ -48,6 +47,9 @@ class RepairRequest : public PullRequest {
   // Returns true once the source has contributed what it can to damaged_extents_.
   bool continue_copy();
   void finish_layer();
+  // Removes the selected blocks from the DamageTable, except those that are still damaged.
+  void complete_check();
+  MemberId get_member_id() { return get_member().get_store().get_record().member_id; }
 
   wire::ListRequest make_list_request() const;
   // `copy` is the source's version of a part of the current damaged extent.
@@ -57,6 +59,9 @@ class RepairRequest : public PullRequest {
   std::vector<std::uint64_t> batch_;
   std::optional<BlockRange> lost_range_;
   std::uint64_t unrepaired_block_count_ = 0;  // Of the selected blocks, in all layers so far.
+  BlockRanges damaged_ranges_;                // Those of them that were damaged in any layer.
+  // From before the check of the selected blocks. It is absent if the check cannot be complete.
+  std::optional<DamageTable::ReportNumber> report_number_;
   UnwrittenRanges unwritten_ranges_;
   bool has_temporary_error_ = false;  // Of a read here or at the source.
 

@@ -69,7 +69,8 @@ void Session::send_reply(wire::FrameHeader header, wire::Result result,
     } else {
       member->full_trim_count = 0;
     }
-    if (!member->corrupt_blocks.is_empty()) header.flags |= wire::kFlagCorruptBlocks;
+    if (context.members.get_damage_table().has_damage(member->get_store().get_record().member_id))
+      header.flags |= wire::kFlagCorruptBlocks;
   }
   if (result == wire::Result::kBusy) ++context.statistics.busy_count;
   connection->send(header, body, data, priority);

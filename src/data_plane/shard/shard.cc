@@ -140,6 +140,7 @@ class PollingShard final : public Shard, private io::SocketObserver {
 
   Duration run_checkpoint_step() {
     context_.core.end_poll();
+    context_.members.get_damage_table().save_new_ranges();
     context_.store.poll(context_.core.get_time());
     context_.members.collect_lost_ranges();
     return qos::CoreScheduler::kStepCost;

@@ -185,7 +185,7 @@ bool SyncRequest::handle_corrupt_source(std::uint64_t block, wire::CorruptionId 
     reply_.corruption_id = id;
   }
   // The source must still know them all at the next sync.
-  if (++corrupt_block_count_ == CorruptBlocks::kRetainedCountMin / 2) set_result(Result::kCorrupt);
+  if (++corrupt_block_count_ == CorruptionIds::kRetainedCountMin / 2) set_result(Result::kCorrupt);
   return false;
 }
 

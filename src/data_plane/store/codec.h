@@ -91,11 +91,14 @@ class Decoder {
   }
 
   CorruptRange read_corrupt_range() {
-    const auto range = read<CorruptRange>();
+    auto range = read<CorruptRange>();
+    // Format 2 has a count of zero for one corrupt block, and then that block's layer and sequence.
+    if (range.block_count == 0)
+      range = {range.member_id, range.first_block, 1, DamageKind::kCorrupt};
     if (range.first_block >= kStripeBlockCountMax ||
-        range.lost_block_count > kStripeBlockCountMax - range.first_block) {
-      throw make_damage("invalid corrupt range with first_block={} lost_block_count={}",
-                        range.first_block, range.lost_block_count);
+        range.block_count > kStripeBlockCountMax - range.first_block) {
+      throw make_damage("invalid corrupt range with first_block={} block_count={}",
+                        range.first_block, range.block_count);
     }
     return range;
   }

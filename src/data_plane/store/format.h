@@ -347,7 +347,10 @@ struct StoredLayer {
   std::uint64_t added_block_count = 0;
   SnapshotId snapshot_id{};
   std::uint16_t has_repairs = 0;
-  std::uint16_t may_have_lost_blocks = 0;
+  std::uint16_t may_have_lost_blocks = 0;  // Zero, or one of the following.
+
+  static constexpr std::uint16_t kUnlistedLoss = 1;  // In format 2, the root chain may omit it.
+  static constexpr std::uint16_t kListedLoss = 2;
 };
 static_assert(Packed<StoredLayer> && sizeof(StoredLayer) == 56);
 

@@ -42,6 +42,10 @@ void IoQueue::flush() {
   request.segments = {request.segment_storage.data(), request.segment_count};
   outstanding_requests_.push_back(request);
   add_load(request, 1);
+  if (request.kind == IoKind::kDataRead &&
+      read_errors_.has_slow_block(request.address, request.block_count)) {
+    return start_retry(request);
+  }
   device_.submit(request);
 }
 
@@ -73,7 +77,7 @@ void IoQueue::complete(Request& request, bool is_success) {
 
 bool IoQueue::continue_retry(Request& request, bool is_success) {
   if (request.retry_block.empty()) {
-    submit_retry(request, request.address);
+    start_retry(request);
     return true;
   }
   // A readable superblock shows that the failure is the block's, and not the whole device's.
@@ -100,12 +104,22 @@ bool IoQueue::continue_retry(Request& request, bool is_success) {
     std::fill(request.retry_block.begin(), request.retry_block.end(), std::byte{0xdb});
     request.transfer.has_unreadable_block_ = true;
     request.transfer.has_temporary_error_ |=
-        !is_success || read_errors_.record_failure(address, now_);
+        !is_success || (request.retry_time == kNever
+                            ? read_errors_.is_temporary(address)
+                            : read_errors_.record_failure(address, request.retry_time, now_));
     if (request.transfer.has_temporary_error_) temporary_error_expiry_ = now_ + kOutageTimeout;
   }
   if (++request.retry_index == request.block_count) return false;
-  submit_retry(request, address + 1);
+  start_retry(request);
   return true;
+}
+
+// If the block at retry_index must not be read, this continues with the probe as if it had failed.
+void IoQueue::start_retry(Request& request) {
+  const Address address = request.address + request.retry_index;
+  const bool is_admitted = read_errors_.admit_read(address, now_);
+  request.retry_time = is_admitted ? now_ : kNever;
+  submit_retry(request, is_admitted ? address : request.retry_failure_count++);
 }
 
 // Reads `address` into the memory of the block at retry_index.

@@ -110,6 +110,7 @@ class IoQueue {
     std::uint32_t retry_index = 0;
     std::uint32_t retry_failure_count = 0;
     MutableBytes retry_block;
+    TimePoint retry_time;  // When its read was submitted, or kNever if ReadErrors refused that.
   };
 
   struct Size {
@@ -125,6 +126,7 @@ class IoQueue {
   void complete(Request& request, bool is_success);
   // Returns false once no block of the failed request remains to be read.
   bool continue_retry(Request& request, bool is_success);
+  void start_retry(Request& request);
   void submit_retry(Request& request, Address address);
   void report_failure(const Request& request);
 

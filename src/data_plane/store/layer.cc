@@ -208,8 +208,12 @@ void Layer::require_complete_tree() {
 }
 
 StoredLayer Layer::encode(SnapshotId frozen_snapshot_id, Sequence frozen_sequence) const {
-  return {root_,       frozen_sequence,     merged_block_count_, frozen_snapshot_id,
-          has_repairs, may_have_lost_blocks};
+  return {root_,
+          frozen_sequence,
+          merged_block_count_,
+          frozen_snapshot_id,
+          has_repairs,
+          may_have_lost_blocks ? StoredLayer::kListedLoss : std::uint16_t{0}};
 }
 
 // ---- The backlog ----

@@ -325,6 +325,8 @@ bool Member::apply_fork(Member& parent) {
   prepare_mutation();
   discard_tail();
   layers_.fork_from(base);
+  context_.lost_ranges.push_back(
+      {.member_id = record_.member_id, .parent_id = parent.record_.member_id});
   apply_advance(base.sequence);
   return true;
 }
@@ -370,6 +372,8 @@ void Member::restore_state(const MemberState& state) {
 void Member::restore_layer(const StoredLayer& stored) {
   layers_.get_live().set_open_paths(0, 0);
   layers_.restore_layer(stored);
+  if (stored.may_have_lost_blocks == StoredLayer::kUnlistedLoss)
+    context_.lost_ranges.push_back({record_.member_id, 0, kStripeBlockCountMax});
   update_page_demand();
 }
 

@@ -60,6 +60,9 @@ class Member final : public MemberStore {
   std::size_t find_layer_index(Sequence layer) const override {
     return layers_.find_layer_index(layer);
   }
+  bool has_pending_fork() const override {
+    return layers_.select_layer(Sequence{}).get_base() != nullptr;
+  }
   bool has_repairs(Sequence layer) const override {
     return layers_.select_layer(layer).has_repairs;
   }

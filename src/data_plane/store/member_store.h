@@ -142,6 +142,9 @@ class MemberStore {
   }
   // Whether the layer may hold its own copy of a block or map page of the previous layer.
   virtual bool has_repairs(Sequence layer) const = 0;
+  // Until a checkpoint completes its fork, a clone may read repairs of its parent that it then
+  // lacks.
+  virtual bool has_pending_fork() const = 0;
   virtual const SnapshotRetention& get_retention() const = 0;
   // Deletes the snapshots that `retention` excludes, and frees their blocks in the background.
   virtual void set_retention(const SnapshotRetention& retention) = 0;

@@ -85,21 +85,28 @@ struct ScrubPosition {
   bool operator==(const ScrubPosition&) const = default;
 };
 
-// The blocks below a corrupt map page that a checkpoint has discarded, or of a merged kLost extent.
+// Blocks that a member may have lost without a read: those below a corrupt map page that a
+// checkpoint has discarded, those of a merged kLost extent, or whatever the parent of a fork had.
 struct LostRange {
   MemberId member_id{};
   std::uint64_t first_block = 0;
   std::uint64_t end_block = 0;
+  Sequence page_sequence{};  // The highest sequence below a discarded page, or zero.
+  MemberId parent_id{};      // Of a fork, whose range is empty.
 };
 
-// A corrupt block, or a range with lost blocks, that awaits repair.
+enum class DamageKind : std::uint64_t {
+  kLost,     // A listing shows it.
+  kCorrupt,  // Only a read of the data shows it.
+};
+
+// Blocks that may be damaged in any layer of a member, and await a repair's check.
 struct CorruptRange {
   MemberId member_id{};
   std::uint64_t first_block = 0;
-  std::uint64_t lost_block_count = 0;  // Zero for a corrupt block.
-  // Of a corrupt block.
-  Sequence layer{};
-  Sequence sequence{};
+  std::uint64_t block_count = 0;
+  DamageKind kind{};
+  std::uint64_t padding = 0;
 
   bool operator==(const CorruptRange&) const = default;
 };
@@ -167,7 +174,7 @@ class Store : public io::Poller {
   virtual std::uint64_t get_corrupt_page_count() const = 0;
   // Whether many blocks have become unreadable since the store was opened. See DeviceHealth.
   virtual bool has_failing_device() const = 0;
-  // Returns what checkpoints and merges, including replayed ones, have lost since the last call.
+  // Returns what checkpoints, merges and forks, also replayed ones, have lost since the last call.
   virtual std::vector<LostRange> take_lost_ranges() = 0;
   virtual ScrubPosition get_scrub_position() const = 0;
   virtual void set_scrub_position(const ScrubPosition& position) = 0;
@@ -176,6 +183,7 @@ class Store : public io::Poller {
   // only checkpoints save it, so it may be outdated. Set it periodically, even if it is unchanged.
   virtual const std::vector<CorruptRange>& get_corrupt_ranges() const = 0;
   virtual void set_corrupt_ranges(std::vector<CorruptRange> ranges) = 0;
+  // The list may exceed this only to have one range of each kind for each of its members.
   virtual std::size_t get_corrupt_range_count_max() const = 0;
 
   // The control plane records the generation, to detect a disk that was rolled back.

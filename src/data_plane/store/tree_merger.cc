@@ -331,7 +331,8 @@ Task TreeMerger::merge_repaired_leaf(LeafPage& page, Key first_key) {
 void TreeMerger::discard_corrupt_page(Subtree& subtree, Key first_key) {
   store_.member_context.lost_ranges.push_back(
       {bucket_->members[member_index_]->get_record().member_id, first_key,
-       std::min(first_key + get_span(subtree.level), kStripeBlockCountMax)});
+       std::min(first_key + get_span(subtree.level), kStripeBlockCountMax),
+       subtree.entry.sequence});
   const Address address = subtree.entry.pointer.address;
   if (!store_.reference_counts.drop_shared_reference(address)) free_page(address);
   subtree.entry.pointer = MapEntry::kLostPointer;

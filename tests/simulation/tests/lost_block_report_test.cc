@@ -45,6 +45,18 @@ class LostBlockReportTest : public ScriptFixture {
     return *target;
   }
 
+  // A cannot repair the page until its partition from B ends.
+  void lose_snapshot_page_of_a() {
+    take_snapshot();
+    corrupt_map_and_restart(a_);
+    cluster_.run_for(1s);
+    wait_until_clean(holder_);
+    partition(a_.get_host(), b_.get_host());
+    for (int count = 0; count < 2; ++count) write(holder_, kY);
+    complete_checkpoint(a_);  // It discards the page.
+    wait_until([&] { return count_reported_members(a_) == 1; });
+  }
+
   std::size_t count_reported_members(const SimulatedNode& node) {
     const StoreId store_id = node.find_serving_store()->get_store_id();
     return cluster_.get_control_plane()
@@ -127,20 +139,49 @@ TEST_F(LostBlockReportTest, TargetReportsACorruptBlockWithoutACopyAndJoins) {
 }
 
 TEST_F(LostBlockReportTest, CloneReportsTheLostBlocksOfItsOriginUntilTheirRepair) {
-  take_snapshot();
-  corrupt_map_and_restart(a_);
-  cluster_.run_for(1s);
-  wait_until_clean(holder_);
-  partition(a_.get_host(), b_.get_host());
-  for (int count = 0; count < 2; ++count) write(holder_, kY);
-  complete_checkpoint(a_);  // It discards the page.
-  wait_until([&] { return count_reported_members(a_) == 1; });
+  lose_snapshot_page_of_a();
   cluster_.create_volume({.origin = volume_.name + "@snapshot"}, volume_.layout);
   cluster_.run_for(5s);
   EXPECT_EQ(count_reported_members(a_), 2);
 
   heal(a_.get_host(), b_.get_host());
   wait_until([&] { return count_reported_members(a_) == 0; });
+}
+
+TEST_F(LostBlockReportTest, CrashDirectlyAfterTheForkKeepsTheReportOfTheClone) {
+  lose_snapshot_page_of_a();
+  cluster_.run_for(3s);
+  cluster_.create_volume({.origin = volume_.name + "@snapshot"}, volume_.layout);
+  wait_for_probe(Probe::kCloneForked, a_.get_host());
+  const store::CommitIndex commit_index = a_.find_serving_store()->request_commit();
+  wait_until([&] { return a_.find_serving_store()->get_durable_index() >= commit_index; });
+  a_.crash(CrashKind::kKill);
+  a_.start();
+  cluster_.run_for(5s);
+  EXPECT_EQ(count_reported_members(a_), 2);
+}
+
+TEST_F(LostBlockReportTest, LossInALayerThatTheRepairHasCheckedIsRepairedToo) {
+  store::MemberStore& member = get_member(a_);
+  // This does what a sync does. The shard collects the loss when the checkpoint starts.
+  const auto store_loss = [&] {
+    EXPECT_TRUE(
+        member.merge({.extent = {member.get_state().settled_through, kX, 1, ExtentKind::kLost}}));
+    a_.find_serving_store()->reclaim_space();
+  };
+  for (int count = 0; count < 2; ++count) write(holder_, kY);  // The loss must be newer than X.
+  partition(a_.get_host(), b_.get_host());
+  store_loss();
+  take_snapshot();
+  write(holder_, kY);
+  cluster_.run_for(3s);
+  ASSERT_FALSE(member.has_repairs(kLiveLayer));
+  heal(a_.get_host(), b_.get_host());
+  wait_until([&] { return member.has_repairs(kLiveLayer); });  // The snapshot comes next.
+  store_loss();
+  cluster_.run_for(10s);
+  b_.crash(CrashKind::kKill);
+  EXPECT_EQ(read(holder_, kX), x1_);
 }
 
 }  // namespace

@@ -4,7 +4,6 @@
 #include "control_plane/controller/logic/repair/nodes.h"
 #include "control_plane/controller/logic/volumes/snapshots.h"
 #include "simulation/tests/script_fixture.h"
-#include "support/known_issue.h"
 
 namespace keel::simulation {
 namespace {
@@ -220,24 +219,7 @@ TEST_F(SnapshotScheduleTest, ReadOfACorruptBlockOfTheParentAlsoRepairsItsClone) 
   b_.crash(CrashKind::kPowerLoss);
   const PendingOutcome outcome = start_request(clone, Operation::kRead, kX);
   cluster_.run_for(20s);
-  test::expect_known_issue(
-      [&] { EXPECT_TRUE(outcome->has_value() && (*outcome)->content_id == x1_); });
-}
-
-// The repairs of many clones would all read a slow bad sector at once, and hang its shard.
-TEST_F(SnapshotScheduleTest, ReadOfACorruptSnapshotBlockReportsNoClone) {
-  request_snapshot();
-  wait_for_snapshot();
-  const TrackedVolume& clone = create_clone();
-  LeaseSession& reader = attach_snapshot();
-  cluster_.run_for(5s);
-  corrupt_data_blocks(a_);
-  for (int count = 0; count < 10; ++count) EXPECT_EQ(read(reader, kX), x1_);
-  for (int count = 0; count < 200; ++count) {
-    cluster_.run_for(100ms);
-    ASSERT_FALSE(controller::needs_inspection(cluster_.get_control_plane().get_state(),
-                                              cluster_.get_record(clone).stripes.front()));
-  }
+  EXPECT_TRUE(outcome->has_value() && (*outcome)->content_id == x1_);
 }
 
 TEST_F(SnapshotScheduleTest, DegradedSnapshotIsClonedOnlyAfterTheRejoin) {

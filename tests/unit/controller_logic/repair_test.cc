@@ -262,6 +262,38 @@ TEST_F(RepairTest, CorruptionInADetachedVolumeIsInspected) {
   EXPECT_THAT(get_status().problems, testing::Contains(testing::HasSubstr("corrupt blocks")));
 }
 
+// A node that has restarted finds all of them at once, and no repair succeeds.
+TEST_F(RepairTest, MemberThatIsNoNewerThanIrreparableOnesIsInspected) {
+  add_nodes(3);
+  for (int index = 0; index < 100; ++index) create_small_volume(fmt::format("volume-{}", index));
+  api::StoreHeartbeat& store = nodes[0].stores[0];
+  const auto& members = state.get_store(store.store_id).members;
+  for (const auto& [member_id, record] : members)
+    store.statistics.corrupt_member_ids.push_back(member_id);
+  ASSERT_EQ(members.size(), 100);
+
+  std::set<VolumeId> inspected_ids;
+  for (int count = 0; count < 120; ++count) {
+    for (const wire::Lease& lease : run_planner(1s))
+      if (lease.stripes[0].needs_inspection) inspected_ids.insert(lease.volume_id);
+  }
+  EXPECT_EQ(inspected_ids.size(), 100);
+}
+
+TEST_F(RepairTest, MemberThatAFullListMayOmitIsInspected) {
+  add_nodes(3);
+  create_small_volume("a");
+  const MemberId member_id = get_stripe().members[0].member_id;
+  std::vector<MemberId>& corrupt_ids =
+      nodes[get_slot_node(0)].stores[0].statistics.corrupt_member_ids;
+  corrupt_ids.assign(api::kCorruptMemberCountMax, MemberId{});
+  EXPECT_TRUE(run_planner(2s).empty());
+
+  corrupt_ids.push_back(member_id);
+  EXPECT_TRUE(run_planner(2s).at(0).stripes[0].needs_inspection);
+  EXPECT_THAT(get_status().problems, testing::Contains(testing::HasSubstr("corrupt blocks")));
+}
+
 TEST_F(RepairTest, AttachPreemptsARepairWithoutForce) {
   add_nodes(3);
   detach_volume(attach_degraded_volume());

@@ -130,5 +130,44 @@ TEST(StoreMapRepairTest, EachLayerKeepsItsContentAcrossCrashesAndDeletions) {
   }
 }
 
+// Repairs a block of a snapshot `step_count` steps after its fork. Returns whether the clone
+// keeps that repair, or nothing if the fork is complete by then.
+std::optional<bool> repair_parent_during_fork(unsigned step_count) {
+  StoreDriver driver{{32 * kMebibyte, 32 * kMebibyte}};
+  driver.wait_until_open();
+  constexpr std::uint64_t kEndBlock = 32 * kLeafEntryCount;
+  driver.create_member(1);
+  for (std::uint64_t block = 0; block < kEndBlock; block += kLeafEntryCount)
+    EXPECT_TRUE(driver.get_member(1).merge(driver.make_write(make_data_extent(1, block, 2))));
+  driver.get_member(1).advance_to_snapshot(make_snapshot_marker(SnapshotId{1}, Sequence{2}));
+  driver.commit();
+  driver.run_until_idle();
+
+  // The checkpoint must wait for map pages to merge these repairs.
+  EXPECT_EQ(driver.reopen(), StoreStatus::kReady);
+  MemberStore& parent = driver.get_member(1);
+  for (std::uint64_t block = 1; block < kEndBlock; block += kLeafEntryCount)
+    EXPECT_TRUE(parent.repair(driver.make_write(make_data_extent(1, block)), Sequence{2}));
+  MemberStore& clone = driver.create_clone(2, parent, Sequence{2});
+  driver.commit();
+  for (unsigned count = 0; count < step_count; ++count) driver.run_step();
+  if (!clone.has_pending_fork()) return std::nullopt;
+
+  EXPECT_TRUE(
+      parent.repair(driver.make_write(make_data_extent(1, 0), /*content_seed=*/9), Sequence{2}));
+  EXPECT_EQ(driver.read_block(clone, 0).checksum, get_content_checksum(9, 0));
+  driver.commit();
+  driver.run_until_idle();
+  EXPECT_FALSE(clone.has_pending_fork());
+  return driver.read_block(clone, 0).checksum == get_content_checksum(9, 0);
+}
+
+// So a check of the clone proves nothing while its fork is pending.
+TEST(PendingForkTest, CloneLosesARepairOfItsParentThatFollowsTheStartOfTheCheckpoint) {
+  unsigned step_count = 0;
+  while (repair_parent_during_fork(step_count) == true) ASSERT_LT(++step_count, 1000);
+  EXPECT_EQ(repair_parent_during_fork(step_count), false);
+}
+
 }  // namespace
 }  // namespace keel::store

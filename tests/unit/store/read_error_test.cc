@@ -247,8 +247,8 @@ class CorruptRangesTest : public UnreadablePagesTest {
 
   std::uint64_t sequence_ = 1;
   const std::vector<CorruptRange> ranges_{
-      {.member_id = MemberId{1}, .first_block = 7, .layer = kLiveLayer, .sequence = Sequence{1}},
-      {.member_id = MemberId{2}, .lost_block_count = kStripeBlockCountMax}};
+      {.member_id = MemberId{1}, .first_block = 7, .block_count = 1, .kind = DamageKind::kCorrupt},
+      {.member_id = MemberId{2}, .block_count = kStripeBlockCountMax}};
 };
 
 TEST_F(CorruptRangesTest, NewMemberIsSavedAtOnce) {

@@ -474,7 +474,7 @@ void end_lease(VolumeRecord& volume, bool is_releasable) {
 bool needs_inspection(const ClusterState& state, const StripeRecord& stripe) {
   return absl::c_any_of(stripe.members, [&](const Member& member) {
     const StoreRecord& store = state.get_store(member.store_id).record;
-    return absl::c_linear_search(store.heartbeat.statistics.corrupt_member_ids, member.member_id);
+    return api::may_be_corrupt(store.heartbeat, member.member_id);
   });
 }
 

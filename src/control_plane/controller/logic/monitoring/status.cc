@@ -342,7 +342,7 @@ std::set<VolumeId> find_affected_volumes(
   std::set<VolumeId> volume_ids = state.get_unsettled_volume_ids();
   for (const StoreId store_id : state.get_store_ids()) {
     const StoreEntry& store = state.get_store(store_id);
-    if (is_affected(store))
+    if (is_affected(store) || store.record.heartbeat.first_omitted_member_id)
       for (const auto& [member_id, record] : store.members) volume_ids.insert(record.volume_id);
     for (const MemberId member_id : store.record.heartbeat.statistics.corrupt_member_ids)
       if (const auto member = store.members.find(member_id); member != store.members.end())

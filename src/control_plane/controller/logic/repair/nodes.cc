@@ -252,7 +252,8 @@ StoreRecord build_store_record(const ClusterState& state, const Heartbeat& heart
   record.is_inventoried =
       entry->record.is_inventoried || (page != nullptr && !page->next_member_id);
   if (entry->record.heartbeat.endpoint == store.endpoint &&
-      entry->record.heartbeat.statistics.corrupt_member_ids == corrupt_ids) {
+      entry->record.heartbeat.statistics.corrupt_member_ids == corrupt_ids &&
+      entry->record.heartbeat.first_omitted_member_id == record.heartbeat.first_omitted_member_id) {
     record.grant_revision = entry->record.grant_revision;
   }
   return record;
@@ -324,6 +325,7 @@ std::vector<StoreRecord> get_former_stores(const ClusterState& state, const Node
     former.grant_revision = kCommitRevision;
     former.is_inventoried = false;
     former.heartbeat.statistics.holder_silences.clear();
+    api::truncate_lists(former.heartbeat, api::kNodeShardCountMax);
   }
   for (StoreRecord& former : stores) {
     former.is_superseded |= std::ranges::count(heartbeat.offline_shards, former.heartbeat.endpoint,
@@ -398,12 +400,6 @@ api::StoreDirective build_directive(const Context& context, const StoreHeartbeat
   return directive;
 }
 
-bool may_have_corrupt_blocks(const StoreEntry& store, MemberId member_id) {
-  const std::vector<MemberId>& corrupt_ids = store.record.heartbeat.statistics.corrupt_member_ids;
-  return corrupt_ids.size() == api::kCorruptMemberCountMax ||
-         absl::c_linear_search(corrupt_ids, member_id);
-}
-
 // Any majority of a stripe has all its acknowledged writes. Their heartbeats must be newer than
 // the loss of `former`, because what damaged it, such as a power loss, may have damaged them too.
 bool is_redundant(const Context& context, const StoreEntry& former) {
@@ -414,7 +410,7 @@ bool is_redundant(const Context& context, const StoreEntry& former) {
     const StoreEntry& store = state.get_store(member.store_id);
     return context.is_live(member) && store.node_state != NodeState::kRemoved &&
            store.heartbeat_revision > former.record.grant_revision &&
-           !may_have_corrupt_blocks(store, member.member_id);
+           !api::may_be_corrupt(store.record.heartbeat, member.member_id);
   };
   return absl::c_all_of(former.members, [&](const auto& entry) {
     const MemberRecord& member = entry.second;
