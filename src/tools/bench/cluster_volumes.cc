@@ -47,7 +47,7 @@ api::VolumeInfo find_or_create_volume(api::ControlClient& control,
       differs(request.reservation_iops, info.qos.reservation_iops) ||
       differs(request.limit_iops, info.qos.limit_iops) ||
       differs(request.limit_bytes_per_second, info.qos.limit_bytes_per_second) ||
-      differs(request.weight, info.qos.weight) ||
+      differs(request.weight, info.qos.weight) || differs(request.copy_count, info.copy_count) ||
       differs(request.stripe_count, info.stripes.size())) {
     throw Error(
         StatusCode::kConflict,
@@ -88,7 +88,8 @@ void ClusterVolumes::create_volume(VolumePlan& volume) {
       .limit_bytes_per_second = group.limit_bytes_per_second,
       .weight = group.weight,
       .stripe_count = group.stripe_count,
-      .host_name = volume.host_name};
+      .host_name = volume.host_name,
+      .copy_count = group.copy_count};
   const api::VolumeInfo info =
       keeps_volumes_ ? find_or_create_volume(control_, request) : control_.create_volume(request);
   if (!keeps_volumes_) created_names_.push_back(info.name);

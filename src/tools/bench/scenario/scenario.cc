@@ -13,6 +13,7 @@
 #include "common/base/geometry.h"
 #include "common/config/files.h"
 #include "common/config/units.h"
+#include "common/model/quorum.h"
 #include "data_plane/qos/settings.h"
 #include "keel/request.h"
 
@@ -94,6 +95,7 @@ void read_volume_settings(const Table& table, Group& group) {
   }
   group.weight = read_optional_integer(table, "weight", 1, qos::kWeightMax);
   group.stripe_count = read_optional_integer(table, "stripes", 1, kStripeCountMax);
+  group.copy_count = read_optional_integer(table, "copies", kCopyCountMin, kCopyCountMax);
   group.is_assigned = table.get_boolean("assign", false);
 }
 

@@ -39,6 +39,7 @@ struct Group {
   std::optional<std::uint64_t> limit_bytes_per_second;
   std::optional<std::uint64_t> weight;
   std::optional<std::uint32_t> stripe_count;
+  std::optional<std::uint32_t> copy_count;
 
   // The prefix of each volume, to which all requests go.
   std::uint64_t working_set_bytes = 0;
