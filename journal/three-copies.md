@@ -23,6 +23,7 @@ not need, moved out of the holder. A capability grew from 232 to 264 bytes. A st
 
 **Check.** A refactoring of this size needs more than passing tests. The simulator is deterministic, so the old code was built with a
 capability padded to 264 bytes, which keeps the network's random splits equal. On 6,000 seeds both took exactly 51,113,614 steps.
+On one such seed, callgrind counts 2% more instructions in `replication/`, and 0.3% more in all.
 
 ## The second witness
 
@@ -67,7 +68,10 @@ with two copies, which would have discarded the newer writes of a surviving witn
 ## Tests
 
 `keel_simulator --copies 3` has five to seven nodes. It injects 60% of its faults in pairs, lets two nodes lose data, and checks the
-service with two nodes down. `three_copies.toml` has the mutations, which include those of the model.
+service with two nodes down. 39,000 seeds passed without a change to the protocol, which was a surprise, so the mutations of
+`three_copies.toml` matter. The first seed that detects
+each is 1 for two promises, 9 for two acknowledgements, 15 for `delta_base` at two replicas, 40 for two read confirmations, and 436 for a
+witness that joins without a sync.
 
 ## The risk of loss
 

@@ -31,17 +31,20 @@ has left its final progress, because the next takeover checks each member agains
 
 - The status, and so `--wait-healthy`; the new metric `keel_cluster_unconfirmed_stripes` and its alert.
 - `keel node maintain`, both its refusal and its wait, and so a rolling restart.
-- The formatting of a refused store, which makes the controller give its members up at once.
 - The rebalancer, which starts no move in such a stripe.
 - The repair planner. It takes a silent holder's lease as for any repair, if the takeover would not have to wait.
 
 A drain needs no guard: only a holder that has completed its takeover asks for a swap. `keel node remove` of a node that is down
 has none on purpose, because it is how an operator ends a takeover's wait.
 
+**A wrong guard.** The first fix also refused to format a quarantined store while another member was unconfirmed, because the format
+gives that store's members up. 14,000 simulator seeds passed, but `test_rolled_back_replica_never_answers_for_its_old_member` hung. The
+other members can be confirmed only after the takeover, which waited for the quarantined store until `replacement_timeout`. Such a store
+never answers again, so the ten minutes recovered nothing. The format therefore counts unconfirmed members, as before.
+
 **Cost.** After a host's crash and a node's restart, the cluster is healthy again about `holder_timeout` later. A holder that is
 idle and cut off from every controller looks dead, so it is now suspended after a member's restart, as it already was for a
-degraded stripe. One with I/O keeps its lease, because the shards report its requests. A refused store beside an unconfirmed member of
-a dead holder's volume is formatted only after `replacement_timeout`.
+degraded stripe. One with I/O keeps its lease, because the shards report its requests.
 
 **Tests.** `UnconfirmedMemberTest` has each row above and each guard but the rebalancer's. The mutations
 `controller_trusts_restarted_member` and `leader_confirms_nobody` fail

@@ -93,7 +93,8 @@ TEST_F(UnconfirmedMemberTest, LeaderTakesNoLeaseWhoseTakeoverWouldWait) {
   EXPECT_TRUE(run_planner(2 * policy.holder_timeout).empty());
 }
 
-TEST_F(UnconfirmedMemberTest, QuarantinedStoreIsFormattedOnlyOnceTheOthersAreConfirmed) {
+// The format ends the takeover's wait for a store that could never answer.
+TEST_F(UnconfirmedMemberTest, QuarantinedStoreIsFormattedBesideAnUnconfirmedMember) {
   const std::size_t node_index = get_slot_node(0);
   nodes[node_index].offline_shards = {
       {.cause = api::OfflineCause::kQuarantined, .endpoint = nodes[node_index].stores[0].endpoint}};
@@ -101,8 +102,7 @@ TEST_F(UnconfirmedMemberTest, QuarantinedStoreIsFormattedOnlyOnceTheOthersAreCon
   restart_node(node_index);
   restart_node(get_slot_node(1));
   advance_time(2s);
-  EXPECT_FALSE(send_heartbeat(node_index).may_format_quarantined);
-  send_report(make_clean_report(get_lease(), ++report_number));
+
   EXPECT_TRUE(send_heartbeat(node_index).may_format_quarantined);
 }
 

@@ -402,6 +402,7 @@ api::StoreDirective build_directive(const Context& context, const StoreHeartbeat
 
 // Any majority of a stripe has all its acknowledged writes. Their heartbeats must be newer than
 // the loss of `former`, because what damaged it, such as a power loss, may have damaged them too.
+// They may be unconfirmed: a takeover would then wait for `former`, which never serves again.
 bool is_redundant(const Context& context, const StoreEntry& former) {
   const ClusterState& state = context.state;
   // Nothing rebuilds orphans, so a later restore may need these.
@@ -414,10 +415,8 @@ bool is_redundant(const Context& context, const StoreEntry& former) {
   };
   return absl::c_all_of(former.members, [&](const auto& entry) {
     const MemberRecord& member = entry.second;
-    const VolumeRecord& volume = *state.find_volume(member.volume_id);
-    const StripeRecord& stripe = volume.stripes[member.stripe_index];
-    return stripe.get_layout().is_majority(stripe.filter_slots(is_intact) -
-                                           state.list_unconfirmed_slots(volume, stripe));
+    const StripeRecord& stripe = state.find_volume(member.volume_id)->stripes[member.stripe_index];
+    return stripe.get_layout().is_majority(stripe.filter_slots(is_intact));
   });
 }
 

@@ -170,7 +170,7 @@ class ClusterState {
   }
   const std::set<VolumeId>& get_repair_volume_ids() const { return repair_volume_ids_; }
   // Returns the members that the stripe's next takeover would not trust, because no holder has
-  // checked them since their stores were opened. Every guard that counts intact members uses this.
+  // checked them since their stores were opened. Status and maintenance both rely on this.
   SlotSet list_unconfirmed_slots(const VolumeRecord& volume, const StripeRecord& stripe) const;
   // The volumes that have such a member.
   const std::set<VolumeId>& get_unconfirmed_volume_ids() const { return unconfirmed_volume_ids_; }
