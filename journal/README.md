@@ -50,6 +50,9 @@ of its time; the [manual](../README.md#documentation) describes the present.
 - [The cost of a lone request](lone-requests.md)
 - [Datagrams beside TCP](datagrams.md)
 - [The packet port, and AF_XDP](af-xdp.md)
+- [One transport, and the plan for the switch to it](one-transport.md)
+- [One delay-based window](congestion-window.md)
+- [A MAC on every packet](packet-authentication.md)
 - [Batching the connections of backlogged clients](batching.md)
 - [One connection for each shard, not for each volume](shared-connections.md)
 - [Sending without a copy](socket-copies.md)
