@@ -146,7 +146,7 @@ void Server::on_packet(const PacketHeader& header, Bytes packet, const Path& sou
     ++statistics_.unknown_connection_packet_count;
   } else {
     using enum ReceiveResult;
-    prefetch_bytes(connection->handler_.get(), 2 * kCacheLineBytes);
+    if (connection->handler_) prefetch_bytes(connection->handler_.get(), 2 * kCacheLineBytes);
     const auto result = connection->receive_packet(header, packet, source);
     if (result == kViolation) connection->close();
     connection->update_held_bytes();

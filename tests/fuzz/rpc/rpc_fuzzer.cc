@@ -26,6 +26,8 @@ class RpcProgram final : private io::SocketObserver {
 
   void run_input() {
     KEEL_ASSERT(bystander_.wait_until_established());
+    bystander_.post_calls({});  // It stands for a proof.
+    KEEL_ASSERT(bystander_.wait_until_answered());
     if (role_ == Role::kClient) {
       KEEL_ASSERT(peer_.connect(echo_.endpoint));
     } else {

@@ -99,6 +99,15 @@ TEST_F(DeliveryTest, AnyOneLostPacketIsTheOnlyOneRepeated) {
   EXPECT_EQ(get_server_statistics().lost_packet_count, 12);
 }
 
+TEST_F(DeliveryTest, LostBulkReplyIsRepairedAfterAnotherReplyHasArrived) {
+  connect();
+  drop_packet(2);
+  caller.post_calls({});
+  caller.post_calls({.urgency = Urgency::kBulk, .service_time = 100us});
+  ASSERT_TRUE(caller.wait_until_answered(1ms));
+  EXPECT_EQ(get_server_statistics().lost_packet_count, 1);
+}
+
 TEST_F(DeliveryTest, LostWriteDelaysOnlyItsOwnStream) {
   connect();
   drop_packet(0);

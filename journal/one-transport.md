@@ -1,0 +1,130 @@
+# One transport
+
+## The problem
+One frame order spans TCP and UDP, under six flow controls, five round-trip estimates, seven health states and 58 tuned
+durations. Datagrams rely on IP fragments, nothing authenticates a packet, and a fleet with slow machines had thousands
+of failovers without a fault. `src/data_plane/rpc` is the replacement, and is not selected yet.
+[docs/design/rpc.md](../docs/design/rpc.md) describes it. [The window](congestion-window.md) and
+[the MAC](packet-authentication.md) have their own entries. It has seven tuned durations, and derives the others.
+
+## Decisions
+
+**The shard keeps its replies.** The plan was that of eRPC: keep nothing, and execute a repeated request again. Two cases
+rule that out. The fragments of two executions of a read cannot be mixed, so a 64 KiB reply in 47 packets would be read
+again whole: 13% of them at 0.3% loss, and 76% at 3%. And `stage`, `forward`, `sync` and `open` are not idempotent. So a
+reply shares its `Buffer` until a later packet acknowledges it, and a request runs at most once. That settles three
+rules without code in the holder or the shard:
+- Caps count a repeated request once, because the handler sees it once.
+- An answer confirms only the reads that preceded its request's first transmission, because the request's bytes are fixed
+  when it is queued.
+- A repeated write is answered only once it is durable, because its one reply is.
+
+The price is that a read's buffer is no longer the most recently used one. That was not measured by itself; with 300
+clients, a read costs the shard up to 0.3 µs more than a write.
+
+**Packets are acknowledged, not requests.** Both ends then run the same code, and the client only adds a timer. A
+fragment is repeated only on evidence, so a stalled link causes no repeats. A lost last packet of a reply costs a timeout
+and two round trips, one more than with blind repeats. At an MTU of 1,500 and 0.3% loss, the simulated p99 of lone
+requests stays below 350 µs, and the p99.9 below 1 ms.
+
+**Order is a predecessor, not a stream.** A message may name one earlier message. The transport has no state for a
+channel, a lost write delays only its own member, and reads overtake writes. A prompt write takes its bulk predecessors
+past the window.
+
+**A reservation is an urgency.** A flow whose rate the caller limits has its rate times the round trip in flight by
+itself, so prompt messages skip the window, and nothing needs to estimate that product.
+
+**The timeout is a quantile.** It rises by a quarter after a false alarm and falls by 1/256 otherwise, so probes are 2% of
+the waits on any network and at any load. That replaces the shard's ping budget.
+
+**Failure is judged by each group.** One detector for a whole core would be simpler, but shards on the client's own host
+or rack would answer while its uplink stalls. At first every answered round counted. A stall that began between the
+quorum's answers and the suspect's then counted twice, so now a round counts only if the quorum answered in time.
+
+## Cost
+`keel_rpc_probe`, on loopback. A lone exchange is the only one in flight, on a random one of 300 connections. The table
+has the CPU time in µs outside the port's system calls, less that of the bare exchange, which also fills a block. Each
+cell is the range of three runs. Machine A is a Zen 5 whose other 31 cores were compiling, with both ends on one core.
+Machine B is a quiet and slower EPYC with a core for each end; its figures fit ipsec-mb's AVX2 code.
+
+| | A: shard | A: client | B: shard | B: client |
+|---|---|---|---|---|
+| Epoch check | 0.5 to 0.6 | 0.6 | 0.5 to 0.6 | 0.5 to 0.7 |
+| Read | 0.8 to 0.9 | 0.8 to 0.9 | 1.4 to 2.0 | 1.1 to 1.7 |
+| Write | 0.6 to 0.8 | 0.6 to 0.9 | 1.2 to 1.5 | 1.4 to 1.9 |
+| Read, MTU 1,500 | 0.7 to 1.0 | 0.9 to 1.3 | 1.5 to 2.8 | 1.5 to 2.2 |
+| Read, 3,000 connections | 1.2 to 1.8 | 1.0 to 1.6 | 2.0 to 2.3 | 1.7 to 1.9 |
+| The whole bare read, for comparison | 6.9 | 6.5 | 9.4 to 10.6 | 7.0 to 9.0 |
+
+The aim was well under 1 µs, and only checks meet it clearly. A block's tag takes 0.2 µs with AVX-512 and 0.8 without.
+Most of the rest is the 27 cache lines of a connection, 16 of which are its key. Prefetching the kept reply and the
+handler took a check from 1.0 to 0.65 µs on the shard.
+
+Bulk transfers on machine B, in GB/s, with one core for each end. Loopback gives TCP an MTU of 65,536, as TSO would.
+
+| | Today's TCP | Bare UDP | rpc | rpc, MTU 1,500 |
+|---|---|---|---|---|
+| 64 KiB reads | 2.87 to 2.97 | 2.45 to 2.59 | 1.48 to 1.80 | 1.52 to 1.62 |
+| 64 KiB writes | 3.28 to 3.45 | 2.75 to 2.84 | 1.86 to 1.99 | 1.57 to 1.64 |
+| 4 KiB reads, depth 128 | 2.37 to 2.83 | | 1.45 to 1.99 | 1.34 to 1.35 |
+| 4 KiB writes, depth 128 | 2.94 to 3.21 | | 1.46 to 1.78 | 1.39 to 1.53 |
+
+So the transport alone reaches **0.55 to 0.6 of TCP**, and machine A agrees. Bare UDP with GSO is already at 0.85,
+because a sender copies into the port's buffer and a send has at most 64 KiB. The tags and the receiver's reassembly take
+the rest. The same packets over TCP would keep the tags and add a copy. A bulk stream of its own would need tags too.
+The end-to-end rates with the prototype below were not measured.
+
+## The holder and the shard over it
+`experiments/rpc-switch.patch` puts `Channel` and the shard on the module, and deletes the old layer: 2,700 lines less and
+340 more. The module has 3,600, so the request path does not yet end with fewer lines.
+
+The simulator passed 6,000 seeds with it at the first attempt, with reads that overtake writes. The scripted tests and
+real processes then found what the design lacked. All of this is fixed in the module:
+
+| Finding | Fix |
+|---|---|
+| A shard with hung media sends no reply, so no flag | A status in every packet, sent at once when a bit is set |
+| A path that reorders all packets doubled their number | A gap is reported only after the delay of recent overtaking |
+| An overbooked client core sent no bulk message at all | A step sends all prompt output, and its budget counts only bulk |
+| A program that polls every 3 ms took that for a queue | Samples that span a missed deadline count as the base |
+| On a link of 20 MB/s, padded probes and searches for the MTU made a p99 of 14 s | Probes have 48 bytes, the timeout follows the present round trip, and only large losses start a search |
+| Connections took each other's queue for jitter | [A lower factor](congestion-window.md#jitter-a-trade-off-that-remains) |
+| Clients with one seed had one key | [No seeds](packet-authentication.md#the-exchange) |
+
+With 16 real nodes behind a round trip of 20 ms, and behind stalls of up to 200 ms, there was no failover. At 20 ms, 64
+volumes of 50 IOPS got no `busy`. Two volumes of 1,600 IOPS still did, and reached only 1,170, because `BacklogLimit` takes a
+latency above 10 ms for a queue. With 60 ms there, they reached their rate, and `busy` fell from 18,700 to 5,600, on an
+overloaded machine. So the transport alone does not make that case pass.
+
+## The switch
+1. Apply the patch. `Channel` maps frames to messages. Everything but reads and lists is ordered, in both directions, and
+   a read follows its channel's last `open`. A closed channel still gets its replies, and `close` has one.
+2. A request is prompt if it is reserved, if it conforms and has at most five blocks, or if it is an `open`, a `promise`
+   or an `accept`. Large conforming requests must not be: their bursts of 4 MiB made a queue of 54 ms. Give
+   `is_reserved` a field; the patch borrows `protocol_version`. Pulls within the recovery reservation must be prompt too,
+   which the patch lacks. Remove the checksum, the version and the frame counts from `FrameHeader`.
+3. Add the shard's proof, which the patch lacks: the reply to `open` carries the HMAC of `server_challenge` under the
+   signature, and a wrong one calls `reset()`. Until then, only the shard has excluded a man in the middle.
+4. Delete what the patch only stubs: `client::CongestionWindow`, `StartupWindow`, `QueueState`, the network window of
+   `PullPacer`, `slow_link_end`, `skips_startup_window`, `kHello` and `kPing`.
+5. `BacklogLimit` and its detector of standing queues must subtract `get_base_round_trip()`, and count a stall of the link
+   for nothing. A channel's credit of 128 blocks must grow to the reservation times the round trip.
+6. Export `rpc::Statistics` as metrics. Pass the feature levels in `Offer`, and send by the lower of the agreed level and
+   the cluster's. Tell operators to open UDP and TCP on a shard's port, and rewrite the threat model.
+7. Tests. The patch deletes those of the old layer, `shard_test.cc`, `congestion_test.cc` and `bench/probe`, which speak
+   raw frames. The fuzzers `shard` and `client` and some cluster tests do too. Port them to a `Client`.
+
+With the patch, 34 of the 545 tests of `data_plane_test` and `simulation_test` fail:
+
+| Tests | Cause |
+|---|---|
+| `IsolationTest`, `DatagramTest`, `ReadLeaseTest`, two of `FullStoreTest` | They count connections or packets, or skip the startup window |
+| `LateReplicaTest` | A killed node now stalls for 2 ms and is left after 40, where TCP's reset was immediate. The quicker bypass of a replica that stalls often, and the pause after a resumption, are gone. Under heavy loss, the longest request takes 0.9 s, not 0.4 |
+| Eight of `SaturatedLinkTest` | Recovery and deep queues get 0.4 to 0.85 of their reservations beside imports, which steps 2 and 4 should mend. Reads beside a rejoin at 20 MB/s have a p99 of 7.6 ms, not 5. One test expects degraded stripes |
+| `ManyConnectionsTest` | A p99 of 2.4 ms in the second of a kill, probably for the same reason. Its known issue no longer shows in the other case |
+| Five of `ScheduleTest`, one of `ResizeTest` | A wait for a sync after a healed partition times out. Not diagnosed. The simulator's TCP resumes within 5 ms, and probes back off to 1 s |
+| `BusyTest` with rare polls (1.3 s, not 0.1), and single tests of `BurstTest`, `AccountingTest` and `SlowBadSectorTest` | Not diagnosed |
+
+Two things deserve a look before the switch. A killed process is no longer seen at once; the port could report ICMP's
+"port unreachable" as a hint that shortens the first rounds. And receive times from the kernel would take both cores'
+delays out of the window's samples.
