@@ -65,6 +65,8 @@ def client(shared_cluster):
 
 def call_volume_operations(call):
     volume = call("create_volume", {"name": "orders/ü", "size_bytes": MIB, "limit_iops": 500})
+    call("preview_creation", {"name": "next", "size_bytes": MIB})
+    call("update_volume", {"name": volume["name"], "labels": [{"key": "a", "value": "b"}]})
     call("update_volume", {"name": volume["name"], "weight": 2, "reset_rates": ["limit_iops"]})
     for operation_id in "assign_volume", "unassign_volume":
         call(operation_id, {"volume_id": volume["volume_id"], "host_name": "host"})

@@ -104,6 +104,12 @@ enum class ActivityOrder : std::uint8_t {
 ActivityOrder parse_activity_order(std::string_view text);
 std::string_view to_string(ActivityOrder order);
 
+// The volumes that a ClusterActivity covers.
+struct ActivityFilter {
+  bool is_one_tenant = false;            // That of the request. A tenant's token implies it.
+  std::optional<std::string> node_name;  // Only those with a replica there.
+};
+
 struct ClusterActivity {
   // Over all volumes that are not idle, including those that `volumes` omits.
   std::uint64_t active_volume_count = 0;

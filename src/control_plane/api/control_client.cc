@@ -87,6 +87,12 @@ AttachRequest limit_forced_attach(ControlClient& client, AttachRequest request) 
   return request;
 }
 
+std::multimap<std::string, std::string> add_node(std::multimap<std::string, std::string> query,
+                                                 const std::optional<std::string>& node_name) {
+  if (node_name) query.emplace("node", *node_name);
+  return query;
+}
+
 }  // namespace
 
 class ControlClient::Transport {
@@ -151,10 +157,12 @@ class ControlClient::Transport {
   }
 
   template <typename Page>
-  decltype(Page::volumes) get_all_pages(const char* path, TenantScope scope) {
+  decltype(Page::volumes) get_all_pages(const char* path, TenantScope scope,
+                                        const std::optional<std::string>& node_name = {}) {
     decltype(Page::volumes) volumes;
     for (std::optional<std::string> start_after = ""; start_after;) {
-      auto page = get_json<Page>(path, {{"start_after", *start_after}, format_scope(scope)});
+      auto page = get_json<Page>(
+          path, add_node({{"start_after", *start_after}, format_scope(scope)}, node_name));
       std::ranges::move(page.volumes, std::back_inserter(volumes));
       start_after = std::move(page.next_start_after);
     }
@@ -300,6 +308,11 @@ VolumeInfo ControlClient::create_volume(CreateVolumeRequest request) {
   return transport_->post_json<VolumeInfo>(kVolumesPath, request);
 }
 
+CreationPreview ControlClient::preview_creation(const CreateVolumeRequest& request) {
+  validate_name("volume name", request.name);
+  return transport_->post_json<CreationPreview>(kPreviewPath, request);
+}
+
 VolumeInfo ControlClient::update_volume(UpdateVolumeRequest request) {
   validate_name("volume name", request.name);
   if (!request.request_id) request.request_id = generate_request_id();
@@ -332,8 +345,9 @@ VolumePage ControlClient::list_volume_page(const std::string& start_after,
       kVolumesPath, {{"start_after", start_after}, {"limit", std::to_string(volume_count_max)}});
 }
 
-std::vector<VolumeInfo> ControlClient::list_volumes(TenantScope scope) {
-  return transport_->get_all_pages<VolumePage>(kVolumesPath, scope);
+std::vector<VolumeInfo> ControlClient::list_volumes(TenantScope scope,
+                                                    const std::optional<std::string>& node_name) {
+  return transport_->get_all_pages<VolumePage>(kVolumesPath, scope, node_name);
 }
 
 std::vector<MeteredVolume> ControlClient::list_metered_volumes(TenantScope scope) {
@@ -511,10 +525,14 @@ ActivityInfo ControlClient::get_volume_activity(const std::string& name) {
 }
 
 ClusterActivity ControlClient::get_cluster_activity(ActivityOrder order,
-                                                    std::uint32_t volume_count_max) {
+                                                    std::uint32_t volume_count_max,
+                                                    const ActivityFilter& filter) {
   ClusterActivity cluster = merge_activity(transport_->get_json_from_all<ClusterActivity>(
       kActivityPath,
-      {{"sort", std::string{to_string(order)}}, {"limit", std::to_string(volume_count_max)}}));
+      add_node({{"sort", std::string{to_string(order)}},
+                {"limit", std::to_string(volume_count_max)},
+                format_scope(filter.is_one_tenant ? TenantScope::kOne : TenantScope::kAll)},
+               filter.node_name)));
   keep_highest(cluster.volumes, order, volume_count_max);
   return cluster;
 }

@@ -71,6 +71,8 @@ class ControlClient {
 
   // Throws kConflict if the name exists, and kInsufficientCapacity if admission refuses.
   VolumeInfo create_volume(CreateVolumeRequest request);
+  // Throws what create_volume would.
+  CreationPreview preview_creation(const CreateVolumeRequest& request);
   // Throws kInsufficientCapacity if admission refuses, and kConflict for an increase while another
   // is pending.
   VolumeInfo update_volume(UpdateVolumeRequest request);
@@ -82,7 +84,8 @@ class ControlClient {
   VolumePage list_volume_page(const std::string& start_after,
                               std::uint32_t volume_count_max = kPageVolumeCountMax);
   // These two read every page. TenantScope::kAll needs the role admin.
-  std::vector<VolumeInfo> list_volumes(TenantScope scope = TenantScope::kOne);
+  std::vector<VolumeInfo> list_volumes(TenantScope scope = TenantScope::kOne,
+                                       const std::optional<std::string>& node_name = {});
   std::vector<MeteredVolume> list_metered_volumes(TenantScope scope);
   std::vector<MeteredTenant> list_metered_tenants(TenantScope scope);
   // Throws kConflict while the volume is attached, or has a snapshot that must stay.
@@ -146,7 +149,8 @@ class ControlClient {
 
   // Both ask every controller at once, and lack what was reported to those that do not answer.
   ActivityInfo get_volume_activity(const std::string& name);
-  ClusterActivity get_cluster_activity(ActivityOrder order, std::uint32_t volume_count_max);
+  ClusterActivity get_cluster_activity(ActivityOrder order, std::uint32_t volume_count_max,
+                                       const ActivityFilter& filter = {});
 
   // Makes calls in progress, and all later ones, throw kUnavailable promptly. For shutdown.
   void cancel_calls();

@@ -20,9 +20,12 @@ KEEL_JSON_ENUMERATORS(SlotRole, "replica", "witness", "candidate");
 
 KEEL_JSON_FIELDS(CreateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
                  limit_bytes_per_second, weight, stripe_count, request_id, origin, host_name,
-                 copy_count);
+                 copy_count, labels);
 KEEL_JSON_FIELDS(UpdateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
-                 limit_bytes_per_second, weight, reset_rates, request_id, volume_id, new_name);
+                 limit_bytes_per_second, weight, reset_rates, request_id, volume_id, new_name,
+                 labels, removed_label_keys);
+KEEL_JSON_FIELDS(CreationPreview, size_bytes, tier, qos, stripe_count, further_volume_count,
+                 refusal);
 KEEL_JSON_FIELDS(AssignmentRequest, volume_id, host_name, request_id);
 KEEL_JSON_FIELDS(MemberInfo, member_id, role, store_id, node_name, shard_index, is_live);
 KEEL_JSON_FIELDS(StripeInfo, health, membership_version, members);
@@ -30,7 +33,7 @@ KEEL_JSON_FIELDS(VolumeInfo, name, tenant, volume_id, size_bytes, tier, qos, p99
                  stripe_count, copy_count, health, holder, is_held_for_repair, lease_epoch,
                  overrides, pending_allocation, is_update_pending, origin, snapshot_count,
                  attach_epoch, standby_holder, host_names, predecessors, successor, stripes,
-                 standby_attach_epoch, source_holder, lineage_id);
+                 standby_attach_epoch, source_holder, lineage_id, labels);
 KEEL_JSON_FIELDS(VolumePage, volumes, next_start_after);
 
 KEEL_JSON_FIELDS(MeteredVolume, name, tenant, volume_id, tier, copy_count, size_bytes,
@@ -180,6 +183,7 @@ std::string_view to_string(NodeState state) {
 
 KEEL_JSON_INSTANTIATE(std::vector<Tier>);
 KEEL_JSON_INSTANTIATE(CreateVolumeRequest);
+KEEL_JSON_INSTANTIATE(CreationPreview);
 KEEL_JSON_INSTANTIATE(UpdateVolumeRequest);
 KEEL_JSON_INSTANTIATE(AssignmentRequest);
 KEEL_JSON_INSTANTIATE(VolumeInfo);

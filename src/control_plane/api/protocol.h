@@ -22,6 +22,7 @@ inline constexpr char kRotateKeyPath[] = "/v1/keys/rotate";
 inline constexpr char kControllerPath[] = "/v1/controller";
 inline constexpr char kTiersPath[] = "/v1/tiers";
 inline constexpr char kVolumesPath[] = "/v1/volumes";
+inline constexpr char kPreviewPath[] = "/v1/volumes/preview";
 inline constexpr char kVolumePath[] = "/v1/volume";
 inline constexpr char kUpdatePath[] = "/v1/volume/update";
 inline constexpr char kRollbackPath[] = "/v1/volume/rollback";

@@ -40,6 +40,15 @@ struct Tier {
   bool operator==(const Tier&) const = default;
 };
 
+// Text that a volume carries for its users. The key is a name without "=", and the value is a name
+// or empty.
+struct Label {
+  std::string key;
+  std::string value;
+
+  bool operator==(const Label&) const = default;
+};
+
 struct CreateVolumeRequest {
   std::string name;
   std::uint64_t size_bytes = 0;     // A multiple of kSectorBytes, up to kVolumeBytesMax.
@@ -60,6 +69,18 @@ struct CreateVolumeRequest {
   std::optional<std::string> host_name;
   // Defaults to the tier's. A clone has its parent's.
   std::optional<std::uint32_t> copy_count;
+  std::vector<Label> labels;
+};
+
+// What a creation would do now.
+struct CreationPreview {
+  std::uint64_t size_bytes = 0;
+  std::string tier;
+  qos::Settings qos;
+  std::uint32_t stripe_count = 0;
+  std::uint32_t further_volume_count = 0;  // How many more such volumes would fit after it.
+  // Why the next one would not. If it is absent, the count has stopped early, and more may fit.
+  std::optional<std::string> refusal;
 };
 
 // The rates that a volume can override.
@@ -92,6 +113,8 @@ struct UpdateVolumeRequest {
   // ControlClient looks it up if absent.
   std::optional<VolumeId> volume_id;
   std::optional<std::string> new_name;
+  std::vector<Label> labels;  // These are added, or replace those with their keys.
+  std::vector<std::string> removed_label_keys;
 };
 
 // Adds a compute host to a volume's host_names, or removes it.
@@ -176,6 +199,7 @@ struct VolumeInfo {
   std::optional<LeaseEpoch> standby_attach_epoch;  // The attach_epoch of standby_holder.
   std::optional<std::string> source_holder;        // Of a live migration: holder or standby_holder.
   std::optional<VolumeId> lineage_id;              // The volume_id before the first rollback.
+  std::vector<Label> labels;                       // Sorted by key.
 };
 
 // The volumes that a listing covers.

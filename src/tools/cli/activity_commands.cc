@@ -44,6 +44,7 @@ struct TopArguments {
   std::uint32_t volume_count_max = 20;
   std::optional<std::uint64_t> update_count;
   std::optional<Duration> interval;
+  std::optional<std::string> node_name;
 };
 
 std::string format_rate(std::uint64_t bytes_per_second) {
@@ -86,8 +87,8 @@ void run_top(const TopArguments& arguments, Format format) {
   api::ControlClient client = connect_to_controllers();
   for (std::uint64_t index = 0; index < update_count; ++index) {
     if (index > 0) std::this_thread::sleep_for(arguments.interval.value_or(1s));
-    const api::ClusterActivity cluster =
-        client.get_cluster_activity(arguments.order, arguments.volume_count_max);
+    const api::ClusterActivity cluster = client.get_cluster_activity(
+        arguments.order, arguments.volume_count_max, {has_tenant_option(), arguments.node_name});
     if (format == Format::kJson) {
       fmt::print("{}\n", api::encode_json(cluster));
     } else {
@@ -189,6 +190,9 @@ void add_top_command(CLI::App& app) {
   add_integer_option(
       command, "--count", arguments->update_count, 1, UINT64_MAX,
       "Exit after this many updates; by default never on a terminal, and otherwise after one");
+  add_tenant_option(command, "Only this tenant's volumes");
+  command.add_option("--node", arguments->node_name,
+                     "Only the volumes with a replica on this node; the rates are their totals");
   add_seconds_option(command, "--interval", arguments->interval,
                      "The time between updates; 1 s by default");
 }

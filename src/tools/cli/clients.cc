@@ -24,9 +24,11 @@ api::ControlClientOptions load_control_options() { return api::make_client_optio
 
 }  // namespace
 
-void add_tenant_option(CLI::App& command) {
-  command.add_option("--tenant", tenant_option, "The volume's tenant; a tenant's token implies it");
+void add_tenant_option(CLI::App& command, const std::string& description) {
+  command.add_option("--tenant", tenant_option, description);
 }
+
+bool has_tenant_option() { return tenant_option.has_value(); }
 
 api::ControlClient connect_to_controllers() { return api::ControlClient{load_control_options()}; }
 

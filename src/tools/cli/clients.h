@@ -13,7 +13,9 @@ class App;
 namespace keel::cli {
 
 // Adds --tenant, which overrides the configuration in the functions below.
-void add_tenant_option(CLI::App& command);
+void add_tenant_option(CLI::App& command, const std::string& description =
+                                              "The volume's tenant; a tenant's token implies it");
+bool has_tenant_option();
 
 api::ControlClient connect_to_controllers();
 agent::AgentClient connect_to_agent();

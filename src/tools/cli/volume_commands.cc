@@ -44,6 +44,8 @@ std::string format_tier(const VolumeInfo& volume) {
   return fmt::format("{} (overridden: {})", volume.tier, fmt::join(names, ", "));
 }
 
+std::string format_label(const api::Label& label) { return label.key + '=' + label.value; }
+
 void print_stripes(const VolumeInfo& volume) {
   std::vector<Row> rows{{"STRIPE", "HEALTH"}};
   for (const api::StripeInfo& stripe : volume.stripes) {
@@ -82,6 +84,7 @@ void print_volume(const VolumeInfo& volume, Format format) {
   if (volume.standby_holder) rows.push_back({"In standby:", *volume.standby_holder});
   if (!volume.host_names.empty())
     rows.push_back({"Assigned to:", fmt::to_string(fmt::join(volume.host_names, ", "))});
+  for (const api::Label& label : volume.labels) rows.push_back({"Label:", format_label(label)});
   if (volume.origin) rows.push_back({"Cloned from:", *volume.origin});
   if (!volume.predecessors.empty())
     rows.push_back({"Predecessors:", fmt::to_string(fmt::join(volume.predecessors, ", "))});
@@ -94,9 +97,29 @@ void print_volume(const VolumeInfo& volume, Format format) {
   print_stripes(volume);
 }
 
-void list_volumes(bool has_all_tenants, Format format) {
-  const std::vector<VolumeInfo> volumes = connect_to_controllers().list_volumes(
-      has_all_tenants ? api::TenantScope::kAll : api::TenantScope::kOne);
+struct ListOptions {
+  bool has_all_tenants = false;
+  std::optional<std::string> node_name;
+  std::vector<std::string> health_names;
+  std::vector<std::string> label_selectors;  // KEY or KEY=VALUE.
+};
+
+bool is_selected(const VolumeInfo& volume, const ListOptions& options) {
+  const auto has_label = [&](const std::string& selector) {
+    return std::ranges::any_of(volume.labels, [&](const api::Label& label) {
+      return selector == label.key || selector == format_label(label);
+    });
+  };
+  return (options.health_names.empty() ||
+          std::ranges::count(options.health_names, to_string(volume.health)) > 0) &&
+         std::ranges::all_of(options.label_selectors, has_label);
+}
+
+void list_volumes(const ListOptions& options, Format format) {
+  const bool has_all_tenants = options.has_all_tenants;
+  std::vector<VolumeInfo> volumes = connect_to_controllers().list_volumes(
+      has_all_tenants ? api::TenantScope::kAll : api::TenantScope::kOne, options.node_name);
+  std::erase_if(volumes, [&](const VolumeInfo& volume) { return !is_selected(volume, options); });
   if (format == Format::kJson) return print_control_json(volumes);
   std::vector<Row> rows{{"NAME", "SIZE", "TIER", "RESERVED IOPS", "IOPS LIMIT", "BANDWIDTH LIMIT",
                          "STRIPES", "HEALTH", "ATTACHED TO"}};
@@ -163,11 +186,44 @@ void add_rate_options(CLI::App& command, auto& request,
            "Share of the spare capacity, from 1 to 1000");
 }
 
+// Unlike a vector's option, it takes one value each time, and does not split it at brackets.
+void add_repeated_option(CLI::App& command, const std::string& name, const std::string& type_name,
+                         const std::string& description,
+                         const std::function<void(const std::string&)>& add_value) {
+  command.add_option_function<std::string>(name, add_value, description + "; it may be repeated")
+      ->type_name(type_name)
+      ->trigger_on_parse();
+}
+
+// `labels` must outlive `command`.
+void add_label_option(CLI::App& command, std::vector<api::Label>& labels) {
+  add_repeated_option(command, "--label", "KEY=VALUE", "Set a label",
+                      [&labels](const std::string& text) {
+                        const std::size_t index = text.find('=');
+                        if (index == std::string::npos)
+                          throw CLI::ValidationError("--label", "expected KEY=VALUE");
+                        labels.push_back({text.substr(0, index), text.substr(index + 1)});
+                      });
+}
+
+void print_preview(const api::CreationPreview& preview, Format format) {
+  if (format == Format::kJson) return print_control_json(preview);
+  fmt::print("The volume would be admitted, with tier {}, {} reserved IOPS and stripe_count={}.\n",
+             preview.tier, format_count(preview.qos.reservation_iops), preview.stripe_count);
+  fmt::print("{} {} more would fit.\n", preview.refusal ? "About" : "At least",
+             format_count(preview.further_volume_count));
+  if (preview.refusal) fmt::print("The next would be refused: {}\n", *preview.refusal);
+}
+
 void add_create_command(CLI::App& group) {
+  const auto is_dry_run = std::make_shared<bool>(false);
   const auto request = std::make_shared<api::CreateVolumeRequest>();
   CLI::App& command = add_volume_command(
-      group, "create", "Create a thin volume", [request](const std::string& name, Format format) {
+      group, "create", "Create a thin volume",
+      [request, is_dry_run](const std::string& name, Format format) {
         request->name = name;
+        if (*is_dry_run)
+          return print_preview(connect_to_controllers().preview_creation(*request), format);
         print_volume(connect_to_controllers().create_volume(*request), format);
       });
   add_size_option(command, request->size_bytes);
@@ -179,6 +235,9 @@ void add_create_command(CLI::App& group) {
       "2, or 3 to survive two failures, which needs 5 failure domains; the default is the tier's");
   command.add_option("--host", request->host_name,
                      "Assign it to this compute host, and place it with that host's volumes");
+  add_label_option(command, request->labels);
+  command.add_flag("--dry-run", *is_dry_run,
+                   "Only check that it would be admitted, and print how many more would fit");
 }
 
 void add_clone_command(CLI::App& group) {
@@ -191,6 +250,7 @@ void add_clone_command(CLI::App& group) {
   command.add_option("SNAPSHOT", request->origin, "VOLUME@SNAPSHOT")->required();
   command.add_option("NAME", request->name, "The new volume's name")->required();
   add_size_option(command, request->size_bytes)->required(false);
+  add_label_option(command, request->labels);
   add_rate_options(command, *request, [](api::Rate) {});
 }
 
@@ -248,10 +308,14 @@ void add_update_command(CLI::App& group) {
   const auto options = std::make_shared<UpdateOptions>();
   api::UpdateVolumeRequest& request = options->request;
   CLI::App& settings = add_changing_command(
-      group, "update", "Change a volume's tier or rates; the value \"tier\" removes an override",
-      options);
+      group, "update",
+      "Change a volume's tier, rates or labels; the rate \"tier\" removes an override", options);
   add_rate_options(settings, request,
                    [&request](api::Rate rate) { request.reset_rates.push_back(rate); });
+  add_label_option(settings, request.labels);
+  add_repeated_option(
+      settings, "--remove-label", "KEY", "Remove a label",
+      [&request](const std::string& key) { request.removed_label_keys.push_back(key); });
 }
 
 void add_resize_command(CLI::App& group) {
@@ -328,11 +392,19 @@ void add_assignment_command(CLI::App& group, const std::string& command_name,
 }
 
 void add_list_command(CLI::App& group) {
-  const auto has_all_tenants = std::make_shared<bool>(false);
-  add_command(group, "list", "Print a tenant's volumes",
-              [has_all_tenants](Format format) { list_volumes(*has_all_tenants, format); })
-      .add_flag("--all-tenants", *has_all_tenants,
-                "Print those of every tenant, as an administrator");
+  const auto options = std::make_shared<ListOptions>();
+  CLI::App& command = add_command(group, "list", "Print a tenant's volumes",
+                                  [options](Format format) { list_volumes(*options, format); });
+  command.add_flag("--all-tenants", options->has_all_tenants,
+                   "Print those of every tenant, as an administrator");
+  command.add_option("--node", options->node_name, "Only those with a member on this node");
+  command.add_option("--health", options->health_names, "Only those with one of these values")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(CLI::IsMember({"clean", "unconfirmed", "degraded", "unavailable"}));
+  add_repeated_option(
+      command, "--label", "KEY[=VALUE]", "Only those with this label",
+      [options](const std::string& text) { options->label_selectors.push_back(text); });
 }
 
 void add_delete_command(CLI::App& group) {

@@ -41,7 +41,7 @@ KEEL_JSON_FIELDS(controller::DeletedIoRecord, totals, accounts);
 KEEL_JSON_FIELDS(controller::VolumeRecord, name, tenant, volume_id, size_bytes, tier, qos,
                  volume_key, create_request_id, overrides, update_request_ids, interim_allocation,
                  lease, stripes, provenance, origin, is_reader, last_snapshot_id, snapshot_ids,
-                 is_snapshot_pending, io, lineage, host_names, is_deleting);
+                 is_snapshot_pending, io, lineage, host_names, is_deleting, labels);
 KEEL_JSON_FIELDS(controller::SnapshotStripe, sequence, allocated_block_count, booked_block_count);
 KEEL_JSON_FIELDS(controller::SnapshotRecord, volume_id, snapshot_id, name, create_request_id,
                  creation_time_ms, size_bytes, stripes);

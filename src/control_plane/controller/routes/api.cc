@@ -52,6 +52,8 @@ std::vector<Route> Api::get_routes() {
        },
        kExemptCost, get_all_roles()},
       {kPost, kVolumesPath, std::bind_front(&Api::create_volume, this), kDefaultCost, owners},
+      {kPost, kPreviewPath, std::bind_front(&Api::show_creation_preview, this), kListingCost,
+       owners},
       {kGet, kVolumePath, std::bind_front(&Api::show_volume, this), kDefaultCost, owners_and_hosts},
       {kPost, kUpdatePath, std::bind_front(&Api::update_volume, this), kDefaultCost, owners},
       {kDelete, kVolumePath, std::bind_front(&Api::delete_volume, this), kDefaultCost, owners},
@@ -105,6 +107,14 @@ std::string Api::create_volume(const ApiRequest& request) {
   if (creation.refusal) throw Error(*creation.refusal);
   database_.get_backup().wait_until_durable(kBackupTimeout);
   return api::encode_json(creation.volume);
+}
+
+std::string Api::show_creation_preview(const ApiRequest& request) {
+  const auto creation = decode_json<api::CreateVolumeRequest>(request.body);
+  if (creation.host_name)
+    authorize_request({.path = "a creation with host_name"}, request.token, request.query);
+  return execute_request(
+      request, {}, [&](const Context& context) { return preview_creation(context, creation); });
 }
 
 void Api::run_creations(const std::vector<Creation*>& creations) {
@@ -283,9 +293,13 @@ std::string Api::show_cluster_activity(const ApiRequest& request) {
         StatusCode::kInvalidArgument,
         fmt::format("the parameter limit must be an integer from 0 to {}", api::kActivityCountMax));
   }
+  api::ActivityFilter filter{.is_one_tenant =
+                                 request.token.tenant ||
+                                 get_parameter(request, api::kAllTenantsParameter) == "false"};
+  if (request.query.contains("node")) filter.node_name = get_parameter(request, "node");
   api::ClusterActivity cluster;
   execute_plan(request, {}, [&](const Context& context) {
-    cluster = activity_.describe_cluster(context, request.token.tenant);
+    cluster = activity_.describe_cluster(context, filter);
   });
   api::keep_highest(cluster.volumes, order, limit);
   return api::encode_json(cluster);

@@ -28,6 +28,7 @@ class Api : RequestExecutor {
   std::string create_volume(const ApiRequest& request);
   void run_creations(const std::vector<Creation*>& creations);
   static bool try_merge_creations(std::vector<Creation*>& batch, std::vector<Creation*>& creations);
+  std::string show_creation_preview(const ApiRequest& request);
   std::string update_volume(const ApiRequest& request);
   std::string show_volume(const ApiRequest& request);
   std::string delete_volume(const ApiRequest& request);

@@ -29,6 +29,7 @@ PageRequest parse_page_request(const ApiRequest& request) {
       !absl::SimpleAtoi(get_parameter(request, "limit"), &page.volume_count_max)) {
     throw Error(StatusCode::kInvalidArgument, "the parameter limit must be a positive integer");
   }
+  if (request.query.contains("node")) page.node_name = get_parameter(request, "node");
   return page;
 }
 

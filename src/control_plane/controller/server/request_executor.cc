@@ -25,6 +25,7 @@ Context scope_context(const Context& context, const ApiRequest& request) {
   scoped.may_override_rates = !request.token.tenant || context.policy.tenants_override_rates;
   scoped.host_name = request.token.host_name;
   scoped.sees_attached_volumes = request.token.has_implied_host;
+  scoped.may_know_other_tenants = request.token.has_role(api::Role::kAdmin);
   return scoped;
 }
 

@@ -1,6 +1,7 @@
 #include "control_plane/controller/logic/monitoring/activity_table.h"
 
 #include "control_plane/controller/logic/monitoring/shard_faults.h"
+#include "control_plane/controller/logic/monitoring/volume_page.h"
 
 namespace keel::controller {
 
@@ -49,10 +50,14 @@ void ActivityTable::visit_active_volumes(const Context& context, auto&& visitor)
 }
 
 api::ClusterActivity ActivityTable::describe_cluster(const Context& context,
-                                                     std::optional<std::string_view> tenant) const {
+                                                     const api::ActivityFilter& filter) const {
+  if (filter.node_name) context.state.get_node(*filter.node_name);
   api::ClusterActivity cluster;
   visit_active_volumes(context, [&](const Entry& entry, const VolumeRecord& volume) {
-    if (tenant && volume.tenant != *tenant) return;
+    if (filter.is_one_tenant && volume.tenant != context.tenant) return;
+    if (filter.node_name &&
+        !is_on_node(context.state, volume, *filter.node_name, /*counts_witnesses=*/false))
+      return;
     cluster.iops += entry.latest.summary.iops;
     cluster.bytes_per_second += entry.latest.summary.bytes_per_second;
     cluster.volumes.push_back(describe_entry(&entry, volume, context.now));

@@ -33,9 +33,9 @@ class ActivityTable {
   void record_reports(const Context& context, std::span<const api::HolderReport> reports);
 
   api::ActivityInfo describe_volume(const Context& context, const VolumeRecord& volume) const;
-  // With `tenant`, the volumes and the totals are those of that tenant alone.
+  // The volumes and the totals are those that `filter` selects. Throws Error for an unknown node.
   api::ClusterActivity describe_cluster(const Context& context,
-                                        std::optional<std::string_view> tenant = {}) const;
+                                        const api::ActivityFilter& filter = {}) const;
   std::map<std::string, TierActivity> describe_tiers(const Context& context) const;
 
  private:

@@ -252,6 +252,7 @@ api::VolumeInfo summarize_volume(const Context& context, const VolumeRecord& vol
   if (volume.origin) info.origin = volume.origin->name;
   if (volume.lineage) info.lineage_id = volume.lineage->lineage_id;
   info.host_names = context.state.get_current_volume(volume).host_names;
+  info.labels = volume.labels;
   info.snapshot_count = count_snapshots(context.state, volume);
   for (const VolumeRecord* record : context.state.list_lineage(volume))
     if (record != &volume) info.predecessors.push_back(record->name);

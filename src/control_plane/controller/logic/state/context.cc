@@ -14,6 +14,16 @@ bool Context::is_visible(const VolumeRecord& volume) const {
 }
 
 const VolumeRecord& Context::get_volume(std::string_view name) const {
+  if (may_know_other_tenants && !host_name && find_volume(name) == nullptr) {
+    for (const auto& [other_tenant, record] : state.get_tenants()) {
+      if (state.find_volume(name, other_tenant) == nullptr) continue;
+      throw Error(
+          StatusCode::kNotFound,
+          fmt::format("volume \"{}\" does not exist in tenant \"{}\", but tenant \"{}\" has "
+                      "one; select it with --tenant",
+                      name, tenant, other_tenant));
+    }
+  }
   if (!host_name || find_volume(name) != nullptr) return state.get_volume(name, tenant);
   api::validate_attachment_name(name);
   throw Error(StatusCode::kNotFound,

@@ -30,6 +30,7 @@ struct Context {
   bool may_override_rates = true;
   std::optional<std::string_view> host_name{};  // That of the request's token.
   bool sees_attached_volumes = false;  // Also those on host_name that are not assigned to it.
+  bool may_know_other_tenants = false;
 
   Context with_tenant(std::string_view name) const {
     Context context = *this;

@@ -295,6 +295,7 @@ struct VolumeRecord {
   std::optional<LineageRecord> lineage;
   std::vector<std::string> host_names;  // See assignments.h.
   bool is_deleting = false;             // A deletion of several transactions has started.
+  std::vector<api::Label> labels;       // Sorted by key.
 
   bool is_assigned_to(std::string_view host_name) const {
     return std::ranges::count(host_names, host_name) > 0;

@@ -7,6 +7,7 @@
 #include "control_plane/controller/logic/placement/placement.h"
 #include "control_plane/controller/logic/repair/replacement.h"
 #include "control_plane/controller/logic/volumes/clones.h"
+#include "control_plane/controller/logic/volumes/labels.h"
 #include "control_plane/controller/logic/volumes/volume_rename.h"
 #include "control_plane/controller/logic/volumes/volume_settings.h"
 #include "control_plane/controller/logic/volumes/volumes.h"
@@ -56,6 +57,7 @@ void apply_request(const Context& context, const UpdateVolumeRequest& request,
     }
     volume.size_bytes = *request.size_bytes;
   }
+  update_labels(volume.labels, request.labels, request.removed_label_keys);
   if (request.tier) {
     const api::Tier& tier = get_tier(context.policy, *request.tier);
     check_tier_copies(volume, tier);

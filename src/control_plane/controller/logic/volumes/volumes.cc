@@ -10,6 +10,7 @@
 #include "control_plane/controller/logic/monitoring/status.h"
 #include "control_plane/controller/logic/placement/placement.h"
 #include "control_plane/controller/logic/volumes/clones.h"
+#include "control_plane/controller/logic/volumes/labels.h"
 #include "control_plane/controller/logic/volumes/snapshots.h"
 #include "control_plane/controller/logic/volumes/volume_settings.h"
 #include "keel/status.h"
@@ -22,6 +23,8 @@ namespace {
 constexpr std::uint64_t kStripeBytes = std::uint64_t{64} << 30;
 constexpr std::uint64_t kStripeIops = 16'000;
 constexpr std::uint64_t kStripeBytesPerSecond = std::uint64_t{250} << 20;
+// Bounds the time for which a preview holds the state's lock.
+constexpr std::uint32_t kPreviewStripeCountMax = 1000;
 
 std::uint32_t choose_stripe_count(const ClusterState& state, const VolumeRecord& volume) {
   // More stripes than shards add no throughput.
@@ -63,6 +66,7 @@ VolumeRecord build_empty_volume(const Context& context, const api::CreateVolumeR
     api::validate_new_name("host_name", *request.host_name);
     volume.host_names = {*request.host_name};
   }
+  update_labels(volume.labels, request.labels);
   volume.tier = get_tier(context.policy, request.tier.value_or(context.policy.default_tier));
   volume.qos = apply_overrides(volume.tier.qos, volume.overrides);
   const std::uint32_t stripe_count =
@@ -144,6 +148,24 @@ const VolumeRecord* find_created_volume(const Context& context,
       fmt::format("volume \"{}\" already exists; choose another name or delete it", request.name));
 }
 
+// Returns the record of a new volume, which the placer and its tenant's `increase` then include.
+// `planned_count` volumes are admitted already, but not in the state.
+VolumeRecord admit_volume(const Context& context, const api::CreateVolumeRequest& request,
+                          absl::FunctionRef<Placer&()> get_placer, api::TenantUsage& increase,
+                          std::size_t planned_count) {
+  VolumeRecord volume =
+      request.origin ? build_clone(context, request) : build_empty_volume(context, request);
+  increase = {increase.volume_count + 1, increase.size_bytes + volume.size_bytes,
+              increase.reservation_iops + volume.qos.reservation_iops};
+  check_quota(context.state, volume.tenant, increase);
+  if (context.state.get_volume_totals().volume_count + planned_count >= kVolumeCountMax) {
+    throw Error(StatusCode::kInsufficientCapacity,
+                fmt::format("the cluster has its maximum of {} volumes", kVolumeCountMax));
+  }
+  volume.origin ? get_placer().place_clone(volume) : get_placer().place_volume(volume);
+  return volume;
+}
+
 }  // namespace
 
 const VolumeRecord& select_volume(const Context& context, std::string_view name,
@@ -161,6 +183,9 @@ Transaction plan_creations(const Context& context, std::span<Creation* const> cr
   std::set<std::string> names;
   std::map<std::string, api::TenantUsage> increases;  // By tenant.
   std::optional<Placer> placer;
+  const auto get_placer = [&]() -> Placer& { return placer ? *placer : placer.emplace(context); };
+  // The record of a clone's parent, or one with labels, may be much larger than a new one.
+  bool has_large_record = false;
   for (Creation* creation : creations) {
     const std::string name = qualify_name(creation->tenant, creation->request.name);
     if (creation->refusal || names.contains(name)) continue;
@@ -171,25 +196,13 @@ Transaction plan_creations(const Context& context, std::span<Creation* const> cr
         creation->volume = describe_volume(context, *volume);
         continue;
       }
-      VolumeRecord volume = creation->request.origin
-                                ? build_clone(tenant_context, creation->request)
-                                : build_empty_volume(tenant_context, creation->request);
-      api::TenantUsage& increase = increases[volume.tenant];
-      increase = {increase.volume_count + 1, increase.size_bytes + volume.size_bytes,
-                  increase.reservation_iops + volume.qos.reservation_iops};
-      check_quota(state, volume.tenant, increase);
-      if (state.get_volume_totals().volume_count + names.size() >= kVolumeCountMax) {
-        throw Error(StatusCode::kInsufficientCapacity,
-                    fmt::format("the cluster has its maximum of {} volumes", kVolumeCountMax));
-      }
-      if (!placer) placer.emplace(context);
-      volume.origin ? placer->place_clone(volume) : placer->place_volume(volume);
+      VolumeRecord volume = admit_volume(tenant_context, creation->request, get_placer,
+                                         increases[creation->tenant], names.size());
+      has_large_record |= volume.origin || !volume.labels.empty();
       if (volume.origin) add_parent_condition(state, volume, transaction);
       transaction.push_back(state.make_write(std::move(volume)));
       names.insert(name);
-      // The record of a clone's parent may be much larger than a new one.
-      const bool has_parent = transaction.size() > names.size();
-      if (has_parent && transaction.size() >= kTransactionVolumeCountMax) break;
+      if (has_large_record && transaction.size() >= kTransactionVolumeCountMax) break;
     } catch (const Error& error) {
       // A refusal must rest on committed bookings alone.
       if (!transaction.empty()) break;
@@ -207,6 +220,27 @@ Transaction plan_create(const Context& context, const api::CreateVolumeRequest& 
   Transaction transaction = plan_creations(context, std::array{&creation});
   if (creation.refusal) throw Error(*creation.refusal);
   return transaction;
+}
+
+api::CreationPreview preview_creation(const Context& context, api::CreateVolumeRequest request) {
+  if (request.origin) throw Error(StatusCode::kInvalidArgument, "a clone has no preview");
+  request.request_id = fmt::to_string(context.generate_random());
+  find_created_volume(context, request);
+  Placer placer(context);
+  const auto get_placer = [&]() -> Placer& { return placer; };
+  api::TenantUsage increase;
+  const VolumeRecord volume = admit_volume(context, request, get_placer, increase, 0);
+  api::CreationPreview preview{volume.size_bytes, volume.tier.name, volume.qos,
+                               static_cast<std::uint32_t>(volume.stripes.size())};
+  try {
+    for (auto& count = preview.further_volume_count;
+         count < kPreviewStripeCountMax / preview.stripe_count; ++count) {
+      admit_volume(context, request, get_placer, increase, 1 + count);
+    }
+  } catch (const Error& error) {
+    preview.refusal = error.what();
+  }
+  return preview;
 }
 
 void check_not_deleting(const ClusterState& state, const VolumeRecord& record) {

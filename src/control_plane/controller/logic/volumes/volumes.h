@@ -33,6 +33,9 @@ Transaction plan_creations(const Context& context, std::span<Creation* const> cr
 // Plans one creation, and throws its refusal.
 Transaction plan_create(const Context& context, const api::CreateVolumeRequest& request);
 
+// Throws the creation's refusal. The count is an estimate, because placement is random.
+api::CreationPreview preview_creation(const Context& context, api::CreateVolumeRequest request);
+
 // Throws Error with kConflict if the deletion of `record` or of its current volume has started.
 void check_not_deleting(const ClusterState& state, const VolumeRecord& record);
 // A volume that does not exist counts as deleted. Each snapshot takes a transaction, so the volume
