@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/integer/mod_inverse.hpp>
+#include <cstring>
 #include <numbers>
 #include <numeric>
 
@@ -108,7 +109,8 @@ class AgedStore::Writer {
       const Bytes payload = bytes.last((bytes.size() - 1) % kChainPayloadBytesMax + 1);
       const ChainHeader header{head, payload.size()};
       Block page{};
-      std::ranges::copy(payload, std::ranges::copy(get_object_bytes(header), page.begin()).out);
+      std::memcpy(page.data(), &header, sizeof(header));
+      std::memcpy(page.data() + sizeof(header), payload.data(), payload.size());
       head = write_page(page);
       bytes = bytes.first(bytes.size() - payload.size());
     }

@@ -6,6 +6,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "data_plane/store/cost_model.h"
 #include "store_runner.h"
 
 namespace keel::bench {
@@ -49,14 +50,13 @@ class Benchmark {
   explicit Benchmark(const Arguments& arguments)
       : arguments_(arguments),
         leaf_count_(arguments.data_gib * 1024),
-        runner_(arguments.member_count, leaf_count_ / arguments.member_count,
-                static_cast<std::uint64_t>(divide(leaf_count_ * store::kLeafEntryCount, 1) /
-                                           arguments.fullness),
-                make_options(arguments)) {}
+        device_block_count_(static_cast<std::uint64_t>(static_cast<double>(leaf_count_ * store::kLeafEntryCount) / arguments.fullness)),
+        runner_(arguments.member_count, leaf_count_ / arguments.member_count, device_block_count_, make_options(arguments)) {}
 
   void run_parts() {
     fmt::print("{:<58}{:>12}  {}\n", fmt::format("With {} GiB of data", arguments_.data_gib),
                "Measured", "Target");
+    print_estimates();
     write_batches(static_cast<std::uint64_t>(arguments_.warm_up_writes_per_leaf *
                                              static_cast<double>(leaf_count_)));
     for (const std::string& part : arguments_.parts) {
@@ -75,6 +75,15 @@ class Benchmark {
     if (arguments.cache_mib > 0) options.map_cache_bytes = arguments.cache_mib << 20;
     if (arguments.cache_mib == 0) options.map_cache_bytes_max = UINT64_MAX;
     return options;
+  }
+
+  void print_estimates() const {
+    const std::uint64_t default_bytes = std::max(store::StoreOptions{}.map_cache_bytes, leaf_count_ * store::kCacheBytesPerLeaf);
+    const store::MapCosts costs = store::estimate_map_costs(leaf_count_ * store::kLeafEntryCount, device_block_count_,
+        arguments_.cache_mib > 0 ? arguments_.cache_mib << 20 : default_bytes);
+    print_figure("Estimate: device reads for a uniform read", 1 + costs.reads_per_read);
+    print_figure("Estimate: device blocks for a lone write", 2 + costs.writes_per_write);
+    print_figure("Estimate: device reads for a write", costs.reads_per_write);
   }
 
   Measurement write_batches(std::uint64_t request_count) {
@@ -198,6 +207,7 @@ class Benchmark {
 
   Arguments arguments_;
   std::uint64_t leaf_count_;
+  std::uint64_t device_block_count_;
   StoreRunner runner_;
 };
 

@@ -39,6 +39,7 @@ class Backlog {
   // Returns the end of the leaf that has the count-th entry from `first_key` on, or kKeyEnd.
   Key find_end_key(Key first_key, std::uint64_t count) const;
 
+  std::size_t count_leaf_entries(Key first_key) const;
   std::uint64_t get_block_count() const { return block_count_; }
   // See Layer::update_page_demand.
   std::uint64_t count_paths() const { return leaf_count_ + 2 * trims.get_trims().size(); }
@@ -50,9 +51,7 @@ class Backlog {
 
   const std::uint32_t id;
   Delta trims;  // Only while the layer has a base.
-  // The layer's name as of the last checkpoint, unless it is deleted.
-  MemberId member_id{};
-  Sequence layer{};
+  Sequence layer{};  // The layer's name as of the last checkpoint, unless it is deleted.
   bool is_deleted = false;
 
   // The state of the round-robin merge.

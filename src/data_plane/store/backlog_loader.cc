@@ -40,14 +40,13 @@ class BacklogLoader {
     Layer& layer = stored.is_deleted == 0
                        ? find_layer(stored)
                        : *store_.backlogs.deleted_layers.emplace_back(std::make_unique<Layer>(
-                             store_.member_context, decoder.read_layer(Sequence{})));
+                             store_.member_context, stored.member_id, decoder.read_layer(Sequence{})));
     if (stored.id == 0 || stored.id > kBacklogIdMax || stored.next_key >= kKeyEnd ||
         stored.next_key % kLeafEntryCount != 0 || layer.get_backlog() != nullptr ||
         !store_.backlogs.layers.emplace(stored.id, &layer).second) {
       throw make_damage("invalid backlog with id={} next_key={}", stored.id, stored.next_key);
     }
     Backlog& backlog = layer.create_backlog(stored.id);
-    backlog.member_id = stored.member_id;
     backlog.layer = stored.layer;
     backlog.is_deleted = stored.is_deleted != 0;
     backlog.next_key = stored.next_key;

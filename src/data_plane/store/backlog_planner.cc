@@ -5,10 +5,6 @@
 namespace keel::store {
 namespace {
 
-// A leaf is merged with twice as many updates. See journal/store-format-3.md.
-constexpr std::uint64_t kEntryCountPerMapPage = 3;
-// Bounds the memory and the recovery time if the maps are sparse, or have many snapshots.
-constexpr std::uint64_t kDeviceBlocksPerEntry = 96;
 // The following are entries for each page of StoreOptions::journal_threshold.
 constexpr std::uint64_t kTargetFactorMin = 64;
 constexpr double kIdleFactor = 16;
@@ -16,14 +12,15 @@ constexpr double kUrgentFactor = 64;
 
 }  // namespace
 
-// Each entry may keep a replaced block from being freed.
+// The page demand stands for the leaves that do not exist yet. It includes those of the backlogs, so
+// its weight must be small for the target to converge.
 std::uint64_t BacklogPlanner::get_block_count_target() const {
   const Allocator& allocator = store_.allocator;
   const std::uint64_t count = std::min(
-      kEntryCountPerMapPage * (allocator.get_map_page_count() + allocator.get_page_demand() / 8),
-      store_.io_queue.get_block_count_limit() / kDeviceBlocksPerEntry);
+      kBacklogEntryCountPerPage * (allocator.get_map_page_count() + allocator.get_page_demand() / 8),
+      store_.io_queue.get_block_count_limit() / kDeviceBlocksPerBacklogEntry);
   return std::min(std::max(count, kTargetFactorMin * store_.journal_threshold),
-                  allocator.get_usage().free_block_count / 16 + 1);
+                  allocator.get_usage().free_block_count / kFreeBlocksPerBacklogEntry + 1);
 }
 
 Task BacklogPlanner::add_totals(Totals& totals) {
@@ -95,7 +92,7 @@ Task BacklogPlanner::plan_checkpoint(CheckpointMode mode, std::uint64_t deferred
     const bool may_change =
         backlog.quota > 0 || has_base || layer->has_forks() || mode == CheckpointMode::kComplete;
     if (may_change && !backlog.is_deleted) {
-      if (Member* const member = store_.directory.find_member(backlog.member_id))
+      if (Member* const member = store_.directory.find_member(layer->member_id))
         member->prepare_mutation();
     }
     co_await store_.runner.charge(kLookupCost);

@@ -12,6 +12,14 @@ namespace {
 
 // A leaf with this many updates in one delta costs no more now than in a round-robin merge.
 constexpr std::size_t kDenseUpdateCount = 8;
+// The blocks that a member occupies twice, in its tree and its backlog, stay below 1/16 of its size.
+constexpr std::size_t kLeafEntryCountMax = 16;
+
+bool is_dense(const LeafUpdates& leaf, const Backlog* backlog, Key first_key) {
+  const std::size_t count = leaf.get_versions().size();
+  return count >= kDenseUpdateCount ||
+         (backlog != nullptr && count + backlog->count_leaf_entries(first_key) > kLeafEntryCountMax);
+}
 
 }  // namespace
 
@@ -60,7 +68,6 @@ Task BacklogUpdater::select_member_updates(const Member::Image& image, const Mem
   for (const LayerList::FrozenLayer& frozen : image.layers) {
     co_await select_layer_updates(*frozen.layer);
     if (Backlog* const backlog = frozen.layer->get_backlog()) {
-      backlog->member_id = record.member_id;
       backlog->layer = frozen.sequence;
     }
   }
@@ -153,7 +160,7 @@ Task BacklogUpdater::sort_leaves(Layer& layer, bool can_defer) {
     Duration cost = 4 * kItemCost;
     if (leaf.has_recalled_version) {
       // Its whole backlog is in the delta.
-    } else if (can_defer && leaf.get_versions().size() < kDenseUpdateCount &&
+    } else if (can_defer && !is_dense(leaf, layer.get_backlog(), key) &&
                !delta.has_trim_in_leaf(key)) {
       cost += defer_leaf(layer, key);
       if (slots_.size() >= kJournalSlotCount) co_await write_slots(kJournalSlotCount);
@@ -300,7 +307,7 @@ Task BacklogUpdater::encode_backlogs(std::vector<std::byte>& output) {
                                .trim_count = static_cast<std::uint32_t>(trims.size()),
                                .is_deleted = backlog.is_deleted ? 1U : 0U,
                                .next_key = backlog.next_key,
-                               .member_id = backlog.member_id,
+                               .member_id = layer->member_id,
                                .layer = backlog.layer};
     append_bytes(output, get_object_bytes(stored));
     if (backlog.is_deleted) append_bytes(output, get_object_bytes(layer->encode({}, kLiveLayer)));

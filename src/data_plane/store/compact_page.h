@@ -7,6 +7,9 @@
 
 namespace keel::store {
 
+// What the cache needs for a page beside its content.
+inline constexpr std::size_t kPageOverheadBytes = 176;
+
 // A lossless encoding of a page in 12.5 bytes an entry instead of 16. The sequences of a page
 // mostly have few different high parts: one for each holder, and for each 268 million of its
 // writes.

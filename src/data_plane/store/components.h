@@ -6,6 +6,7 @@
 #include <memory_resource>
 
 #include "data_plane/store/backlog_set.h"
+#include "data_plane/store/cost_model.h"
 #include "data_plane/store/directory.h"
 #include "data_plane/store/reference_counts.h"
 
@@ -13,9 +14,6 @@ namespace keel::store {
 
 // The parts and the state of one store, which recovery fills and checkpoints save.
 struct Components {
-  // With the bitmaps and the backlogs, a store then takes less than 1 GiB for each TiB of data.
-  static constexpr std::uint64_t kCacheBytesPerLeaf = 840;
-
   Components(io::Device& device, BufferPool& pool, const StoreOptions& options)
       : omits_empty_trims(options.omits_empty_trims),
         journal_threshold(options.journal_threshold),

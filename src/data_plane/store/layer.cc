@@ -12,8 +12,9 @@ constexpr unsigned kBaseCountMax = 2 * Layer::kBaseCountTarget;
 
 }  // namespace
 
-Layer::Layer(MemberContext& context, Layer* base)
-    : context_(context),
+Layer::Layer(MemberContext& context, MemberId owner_id, Layer* base)
+    : member_id(owner_id),
+      context_(context),
       base_(base),
       deltas_{Delta{context.memory}, Delta{context.memory}},
       joined_checkpoint_count_(context.checkpoint_count),
@@ -27,7 +28,8 @@ Layer::Layer(MemberContext& context, Layer* base)
   context.changes.note_garbage();
 }
 
-Layer::Layer(MemberContext& context, const StoredLayer& stored) : Layer(context) {
+Layer::Layer(MemberContext& context, MemberId owner_id, const StoredLayer& stored)
+    : Layer(context, owner_id) {
   snapshot_id = stored.snapshot_id;
   sequence = stored.sequence;
   has_repairs = stored.has_repairs != 0;
@@ -78,6 +80,11 @@ unsigned Layer::count_bases() const {
   unsigned count = 0;
   for (const Layer* base = base_; base != nullptr; base = base->base_) ++count;
   return count;
+}
+
+void Layer::list_readers(std::set<MemberId>& member_ids) const {
+  member_ids.insert(member_id);
+  for (const Layer* const fork : forks_) fork->list_readers(member_ids);
 }
 
 std::size_t Layer::count_waiting_trims() const {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "data_plane/store/backlog.h"
@@ -20,8 +21,8 @@ class Layer {
   static constexpr unsigned kBaseCountTarget = 4;
 
   // Starts with the blocks of `base`, which from now on takes only repairs, or else empty.
-  explicit Layer(MemberContext& context, Layer* base = nullptr);
-  Layer(MemberContext& context, const StoredLayer& stored);
+  Layer(MemberContext& context, MemberId owner_id, Layer* base = nullptr);
+  Layer(MemberContext& context, MemberId owner_id, const StoredLayer& stored);
   Layer(const Layer&) = delete;
   Layer& operator=(const Layer&) = delete;
 
@@ -54,6 +55,8 @@ class Layer {
   Layer* get_base() const { return base_; }
   unsigned count_bases() const;
   bool has_forks() const { return !forks_.empty(); }
+  // Adds the members of this layer and of all that read through it.
+  void list_readers(std::set<MemberId>& member_ids) const;
   Delta& get_frozen_delta() { return deltas_[active_index_ ^ 1]; }
   // `root` includes the frozen delta, which the caller then empties. Unless the layer has a
   // backlog, the forks in the running checkpoint take it too. Returns their count.
@@ -78,6 +81,7 @@ class Layer {
   void restore_base(Layer& base);
   void finish_restore();
 
+  const MemberId member_id;
   SnapshotId snapshot_id{};
   Sequence sequence = kLiveLayer;
   Sequence previous_sequence{};  // Of the member's next older layer.

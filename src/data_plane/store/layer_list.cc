@@ -38,12 +38,12 @@ void LayerList::add_snapshot(SnapshotId snapshot_id, Sequence sequence) {
   snapshot.snapshot_id = snapshot_id;
   snapshot.sequence = sequence;
   snapshot.set_open_paths(0, 0);
-  live_ = std::make_unique<Layer>(context_, &snapshot);
+  live_ = std::make_unique<Layer>(context_, snapshot.member_id, &snapshot);
   live_->previous_sequence = sequence;
 }
 
 void LayerList::fork_from(Layer& base) {
-  delete_layer(std::exchange(live_, std::make_unique<Layer>(context_, &base)));
+  delete_layer(std::exchange(live_, std::make_unique<Layer>(context_, live_->member_id, &base)));
 }
 
 void LayerList::set_retention(SnapshotRetention retention) {
@@ -76,7 +76,7 @@ void LayerList::delete_layer(std::unique_ptr<Layer> layer) {
 }
 
 void LayerList::restore_layer(const StoredLayer& stored) {
-  auto layer = std::make_unique<Layer>(context_, stored);
+  auto layer = std::make_unique<Layer>(context_, live_->member_id, stored);
   if (!snapshots_.empty()) layer->previous_sequence = snapshots_.back()->sequence;
   (stored.sequence == kLiveLayer ? live_ : snapshots_.emplace_back()) = std::move(layer);
 }

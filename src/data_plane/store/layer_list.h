@@ -10,8 +10,8 @@ namespace keel::store {
 // The layers of one member: its snapshots from the oldest to the newest, and its live blocks.
 class LayerList {
  public:
-  explicit LayerList(MemberContext& context)
-      : context_(context), live_(std::make_unique<Layer>(context)) {}
+  LayerList(MemberContext& context, MemberId member_id)
+      : context_(context), live_(std::make_unique<Layer>(context, member_id)) {}
 
   Layer& get_live() const { return *live_; }
   bool is_live(const Layer* layer) const { return layer == live_.get(); }

@@ -24,7 +24,7 @@ Member::Member(MemberContext& context, BucketFlags& bucket_flags, const MemberRe
       bucket_flags_(bucket_flags),
       record_(record),
       tail_(context.memory),
-      layers_(context),
+      layers_(context, record.member_id),
       image_checkpoint_count_(context.checkpoint_count),
       creation_checkpoint_count_(context.checkpoint_count) {}
 

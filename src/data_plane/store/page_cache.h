@@ -122,7 +122,6 @@ class PageCache {
   static constexpr std::size_t kUnwrittenCountMax = 48;
   static constexpr std::size_t kWriteRequestCountPerPace = 4;
   static constexpr std::size_t kWritePageCountMax = 8;
-  static constexpr std::size_t kPageOverheadBytes = 176;  // A Page, and its share of the table.
   static constexpr std::size_t kFullPageBytes = kBlockBytes + kPageOverheadBytes;
 
   using HashNode = boost::intrusive::unordered_set_base_hook<>;

@@ -337,6 +337,20 @@ void TreeMerger::discard_corrupt_page(Subtree& subtree, Key first_key) {
   if (!store_.reference_counts.drop_shared_reference(address)) free_page(address);
   subtree.entry.pointer = MapEntry::kLostPointer;
   layer_->has_repairs = layer_->may_have_lost_blocks = true;
+  report_loss_to_readers();
+}
+
+// Copies the last lost range for the other members that have layer_, or will get its tree.
+void TreeMerger::report_loss_to_readers() {
+  std::vector<LostRange>& ranges = store_.member_context.lost_ranges;
+  LostRange range = ranges.back();
+  std::set<MemberId> member_ids;
+  layer_->list_readers(member_ids);
+  member_ids.erase(range.member_id);
+  for (const MemberId member_id : member_ids) {
+    range.member_id = member_id;
+    ranges.push_back(range);
+  }
 }
 
 // If another tree shares the page of `subtree`, leaves it to that tree, gives its copy `page`

@@ -50,6 +50,7 @@ class TreeMerger {
   Duration merge_leaf(LeafPage& page, Key first_key);
   Task merge_repaired_leaf(LeafPage& page, Key first_key);
   void discard_corrupt_page(Subtree& subtree, Key first_key);
+  void report_loss_to_readers();
   bool unshare_page(const Subtree& subtree, const Buffer& page);
   void replace_block(MapEntry& entry, const MapEntry& replacement);
   void replace_page(Subtree& subtree, Bytes old_page, Buffer page, bool is_admitted = false);

@@ -7,6 +7,7 @@
 
 #include "common/base/checksum.h"
 #include "data_plane/store/codec.h"
+#include "simulation/world/map_pages.h"
 #include "simulation/world/stored_root.h"
 #include "unit/store/image_editor.h"
 #include "unit/store/store_driver.h"
@@ -203,6 +204,33 @@ TEST(StoreJournalTest, ForksWaitForADeletedSnapshotAndThenShareItsTree) {
   EXPECT_LT(scenario.count_used_blocks(), scenario.layers.begin()->second.size() + 2 * 410 + 20);
   scenario.expect_layers();
   scenario.expect_no_leak();
+}
+
+TEST(StoreJournalTest, PageThatABaseLosesIsReportedForEachWaitingFork) {
+  JournalScenario scenario;
+  scenario.write_random_blocks(1, 2000);
+  scenario.add_clone(2, 1, scenario.add_snapshot(1));
+  scenario.driver.run_checkpoint();
+  ASSERT_TRUE(has_waiting_fork(scenario.read_root()));
+  scenario.crash();
+  scenario.driver.get_store().take_lost_ranges();
+  for (const std::uint64_t page : simulation::list_map_pages(scenario.driver.get_image()))
+    scenario.driver.get_image().flip_bit(page, 0);
+  scenario.driver.run_until_idle();
+  const std::vector<LostRange> ranges = scenario.driver.get_store().take_lost_ranges();
+  for (const MemberId member_id : {MemberId{1}, MemberId{2}})
+    EXPECT_THAT(ranges, Contains(Field(&LostRange::member_id, member_id)));
+}
+
+TEST(StoreJournalTest, SmallMemberOfALargeStoreKeepsFewReplacedBlocks) {
+  JournalScenario scenario{1, 2000};
+  scenario.write_random_blocks(1, 4000);
+  MemberStore& member = scenario.driver.create_member(2);
+  for (std::uint64_t index = 0; index < 2 * kLeafEntryCount; ++index) {
+    scenario.write_block(2, index % kLeafEntryCount);
+    if (index % 4 == 3) scenario.driver.run_checkpoint();
+    ASSERT_LE(member.get_allocated_block_count(), kLeafEntryCount + 16 + 4);
+  }
 }
 
 TEST(StoreJournalTest, RepairAndImportDoNotWaitForTheRoundRobinMerge) {

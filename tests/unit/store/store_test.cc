@@ -276,6 +276,62 @@ TEST_F(StoreTest, CheckpointReadsLeavesInParallelAlsoBeyondTheCacheSize) {
   EXPECT_LT(driver_->get_time() - start_time, 2000 * 10ms / 3);
 }
 
+TEST_F(StoreTest, ListReadsLeavesInParallel) {
+  open({0, 1024 * kMebibyte}, {.new_store_id = StoreId{1}, .map_cache_bytes = 4 * kMebibyte});
+  for (std::uint64_t leaf = 0; leaf < 2000; ++leaf) ASSERT_TRUE(write(leaf * 256));
+  checkpoint_and_reopen();
+  driver_->get_device().set_options({.latency = {.minimum = 10ms, .maximum = 10ms}});
+  const TimePoint start_time = driver_->get_time();
+  const std::uint64_t read_count = get_statistics().read_block_count;
+  EXPECT_EQ(driver_->list_extents(get_member()).size(), 2000);
+  EXPECT_LT(driver_->get_time() - start_time, 2000 * 10ms / 8);
+  EXPECT_LT(get_statistics().read_block_count - read_count, 2030);
+}
+
+TEST_F(StoreTest, CacheGrowsWithTheMapsUpToItsBound) {
+  for (const std::uint64_t bytes_max : {std::uint64_t{0}, 64 * kMebibyte}) {
+    open({0, 4096 * kMebibyte}, {.new_store_id = StoreId{1}, .map_cache_bytes = 64 << 10, .map_cache_bytes_max = bytes_max});
+    for (std::uint64_t leaf = 0; leaf < 2000; ++leaf) ASSERT_TRUE(write(leaf * 256));
+    checkpoint_and_reopen();
+    count_page_misses(1, 300);
+    EXPECT_EQ(count_page_misses(1, 300) == 0, bytes_max > 0);
+  }
+}
+
+TEST_F(StoreTest, CachedLeavesKeepTheSequencesOfManyHolders) {
+  open({0, 64 * kMebibyte}, {.new_store_id = StoreId{1}, .map_cache_bytes = 128 << 10});
+  // Leaf n has the writes of n + 1 holders, and so too many for a compact page from some n on.
+  const auto get_sequence = [](std::uint64_t leaf, std::uint64_t index) {
+    return (index + 1) << kEpochCounterBits | (leaf + 1) * 0x0777'7777;
+  };
+  for (std::uint64_t leaf = 0; leaf < 20; ++leaf) {
+    for (std::uint64_t index = 0; index <= leaf; ++index)
+      ASSERT_TRUE(get_member().merge(driver_->make_write(make_data_extent(get_sequence(leaf, index), leaf * 256 + index))));
+  }
+  checkpoint_and_reopen();
+  for (std::uint64_t index = 0; index < 20; ++index) {
+    for (std::uint64_t leaf = index; leaf < 20; ++leaf)
+      ASSERT_EQ(driver_->read_block(get_member(), leaf * 256 + index).sequence, Sequence{get_sequence(leaf, index)});
+  }
+  for (const Extent& extent : driver_->list_extents(get_member()))
+    EXPECT_EQ(extent.sequence, Sequence{get_sequence(extent.first_block / 256, extent.first_block % 256)});
+}
+
+TEST_F(StoreTest, LargeWritesTakeRunsBeyondTheFragmentedSpace) {
+  open({1024 * kMebibyte, 1024 * kMebibyte}, {.new_store_id = StoreId{1}});
+  for (std::uint64_t block = 0; block < 16'384; ++block) ASSERT_TRUE(write(block));
+  simulation::Random random(1);
+  for (unsigned count = 1; count <= 100'000; ++count) {
+    ASSERT_TRUE(write(random.draw_below(16'384)));
+    if (count % 32 == 0) driver_->commit();
+  }
+  driver_->run_until_idle();
+  const std::uint64_t request_count = get_statistics().write_count;
+  for (std::uint64_t block = 16'384; block < 32'768; block += 16) ASSERT_TRUE(write(block, 16));
+  driver_->commit();
+  EXPECT_LT(get_statistics().write_count - request_count, 64 * 32);
+}
+
 TEST_F(StoreTest, ReportsTheMapPagesThatUpdatesDirty) {
   open({0, 1024 * kMebibyte}, {.new_store_id = StoreId{1}});
   for (std::uint64_t block = 0; block < 2560; block += 16) ASSERT_TRUE(write(block, 16));

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "data_plane/store/compact_page.h"
+
+// What the maps cost in steady state, for uniformly scattered requests of one block. Admission can
+// book it for the size that a store may reach. keel_store_bench prints it beside its measurements.
+
+namespace keel::store {
+
+// The default size of the map cache. With the bitmaps and the backlogs, a store then takes about
+// 1 GiB for each TiB of data.
+inline constexpr std::uint64_t kCacheBytesPerLeaf = 880;
+// The backlogs' target size. A leaf is merged with twice as many updates.
+inline constexpr std::uint64_t kBacklogEntryCountPerPage = 3;
+// Bounds the memory and the recovery time if the maps are sparse, or have many snapshots.
+inline constexpr std::uint64_t kDeviceBlocksPerBacklogEntry = 96;
+// Each entry may keep a replaced block from being freed.
+inline constexpr std::uint64_t kFreeBlocksPerBacklogEntry = 16;
+
+// In device blocks. They exclude the request's data and its share of a log block.
+struct MapCosts {
+  double reads_per_read = 0;
+  double reads_per_write = 0;
+  double writes_per_write = 0;
+};
+
+inline MapCosts estimate_map_costs(std::uint64_t data_block_count, std::uint64_t device_block_count,
+                                   std::uint64_t map_cache_bytes) {
+  constexpr double kCachedLeafBytes = sizeof(CompactPage) + kPageOverheadBytes;
+  constexpr double kOtherPagesPerWrite = 0.04;  // The journals, the planes and the root chain.
+  const std::uint64_t leaf_count = data_block_count / kLeafEntryCount + 1;
+  const std::uint64_t free_count = device_block_count - std::min(device_block_count, data_block_count + data_block_count / 32);
+  const std::uint64_t entry_count = std::min({kBacklogEntryCountPerPage * leaf_count,
+      device_block_count / kDeviceBlocksPerBacklogEntry, free_count / kFreeBlocksPerBacklogEntry});
+  const double leaves_per_write = static_cast<double>(leaf_count) / static_cast<double>(std::max(2 * entry_count, leaf_count));
+  const double miss_ratio = std::max(0.0, 1 - static_cast<double>(map_cache_bytes) / kCachedLeafBytes / static_cast<double>(leaf_count));
+  return {miss_ratio, miss_ratio * leaves_per_write, leaves_per_write + kOtherPagesPerWrite};
+}
+
+}  // namespace keel::store
