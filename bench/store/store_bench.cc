@@ -190,8 +190,12 @@ class Benchmark {
     }
     const Measurement first = write_batches(100'000);
     print_figure("The first 100,000 writes after the snapshots, s", to_seconds(first.elapsed_time));
-    print_figure("Device blocks for a lone write, with snapshots",
-                 get_blocks_per_write(write_alone()), "2.4");
+    print_figure("Device blocks for a lone write, just after the snapshots", get_blocks_per_write(write_alone()), "2.4");
+    // By then the snapshots have all their updates, and most merged leaves are copied from them.
+    write_batches(4 * leaf_count_);
+    const Measurement lone = write_alone();
+    print_figure("  After 4 writes for each MiB", get_blocks_per_write(lone), "2.4");
+    print_figure("  Its CPU time, us", get_cpu_microseconds(lone));
     measure_restart(", with snapshots");
     const Measurement result = runner_.measure([&] {
       const std::uint64_t free_count = runner_.get_store().get_usage().free_block_count;

@@ -35,7 +35,7 @@ struct StoreOptions {
   // A block is unreadable for good once its reads have failed for this long, while the device has
   // served others. This is the default timeout of Linux for a SCSI or NVMe request.
   Duration read_error_timeout = 30s;
-  // A full replica adds no map page for a large trim from its tail, where that trim changes no
+  // A replica adds no map page for a large trim from its tail, where that trim changes no
   // block. Such blocks keep their lower sequence.
   bool omits_empty_trims = true;
 };

@@ -33,9 +33,7 @@ Task TreeMerger::merge_member(Bucket& bucket, std::size_t member_index) {
   member_index_ = member_index;
   volume_id_ = member.get_record().volume_id;
   image_ = member.get_image();
-  omits_empty_trims_ = store_.omits_empty_trims &&
-                       member.get_record().role == MemberRole::kReplica &&
-                       store_.allocator.get_usage().free_block_count == 0;
+  omits_empty_trims_ = store_.omits_empty_trims && member.get_record().role == MemberRole::kReplica;
 
   for (auto& layer : image_->deleted_layers) {
     if (layer->has_forks() || layer->get_backlog() != nullptr)
@@ -135,7 +133,7 @@ bool TreeMerger::prune(Subtree& subtree, Key first_key) {
   return has_block || has_trim || (image_->has_new_drop && subtree.entry.has_address());
 }
 
-// The ends of a large trim need not take pages from the reserve if they change no block. Every
+// The ends of a large trim need no pages if they change no block. Every
 // earlier write to them is then below another trim, which a stale replica copies instead. That does
 // not hold for a witness or for a trim from a sync, which may have missed those writes.
 bool TreeMerger::can_omit_trims(const Subtree& subtree, Key first_key, Key end_key) const {

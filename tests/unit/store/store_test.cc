@@ -183,6 +183,15 @@ TEST_F(StoreTest, TrimOfAWholeStripeIsOneExtentAndFreesEverything) {
             get_store().get_usage().capacity_block_count);
 }
 
+TEST_F(StoreTest, LargeTrimsOfUnwrittenSpaceUseNone) {
+  open({0, 64 * kMebibyte});
+  const std::uint64_t free_block_count = get_store().get_usage().free_block_count;
+  for (std::uint64_t index = 0; index < 100; ++index)
+    ASSERT_TRUE(trim(index * 32'768 + 257, 25'600));
+  checkpoint_and_reopen();
+  EXPECT_EQ(get_store().get_usage().free_block_count, free_block_count);
+}
+
 TEST_F(StoreTest, RecoveryAndListSkipUnchangedMapPages) {
   open({0, 64 * kMebibyte});
   for (std::uint64_t index = 0; index < 2000; ++index) ASSERT_TRUE(write(index * 256));
@@ -290,7 +299,9 @@ TEST_F(StoreTest, ListReadsLeavesInParallel) {
 
 TEST_F(StoreTest, CacheGrowsWithTheMapsUpToItsBound) {
   for (const std::uint64_t bytes_max : {std::uint64_t{0}, 64 * kMebibyte}) {
-    open({0, 4096 * kMebibyte}, {.new_store_id = StoreId{1}, .map_cache_bytes = 64 << 10, .map_cache_bytes_max = bytes_max});
+    open({0, 4096 * kMebibyte}, {.new_store_id = StoreId{1},
+                                 .map_cache_bytes = 64 << 10,
+                                 .map_cache_bytes_max = bytes_max});
     for (std::uint64_t leaf = 0; leaf < 2000; ++leaf) ASSERT_TRUE(write(leaf * 256));
     checkpoint_and_reopen();
     count_page_misses(1, 300);
@@ -306,15 +317,18 @@ TEST_F(StoreTest, CachedLeavesKeepTheSequencesOfManyHolders) {
   };
   for (std::uint64_t leaf = 0; leaf < 20; ++leaf) {
     for (std::uint64_t index = 0; index <= leaf; ++index)
-      ASSERT_TRUE(get_member().merge(driver_->make_write(make_data_extent(get_sequence(leaf, index), leaf * 256 + index))));
+      ASSERT_TRUE(get_member().merge(
+          driver_->make_write(make_data_extent(get_sequence(leaf, index), leaf * 256 + index))));
   }
   checkpoint_and_reopen();
   for (std::uint64_t index = 0; index < 20; ++index) {
     for (std::uint64_t leaf = index; leaf < 20; ++leaf)
-      ASSERT_EQ(driver_->read_block(get_member(), leaf * 256 + index).sequence, Sequence{get_sequence(leaf, index)});
+      ASSERT_EQ(driver_->read_block(get_member(), leaf * 256 + index).sequence,
+                Sequence{get_sequence(leaf, index)});
   }
   for (const Extent& extent : driver_->list_extents(get_member()))
-    EXPECT_EQ(extent.sequence, Sequence{get_sequence(extent.first_block / 256, extent.first_block % 256)});
+    EXPECT_EQ(extent.sequence,
+              Sequence{get_sequence(extent.first_block / 256, extent.first_block % 256)});
 }
 
 TEST_F(StoreTest, LargeWritesTakeRunsBeyondTheFragmentedSpace) {
