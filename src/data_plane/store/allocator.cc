@@ -164,6 +164,12 @@ void Allocator::extend(std::uint64_t end_address) {
     region_free_counts_.push_back(0);
   }
   while (end_address_ < end_address) {
+    if (end_address_ % kRegionBlockCount == 0 && end_address - end_address_ >= kRegionBlockCount) {
+      *regions_[end_address_ / kRegionBlockCount] = {};
+      free_count_ += region_free_counts_[end_address_ / kRegionBlockCount] = kRegionBlockCount;
+      end_address_ += kRegionBlockCount;
+      continue;
+    }
     const std::uint64_t bit_index = end_address_ % kWordBits;
     const std::uint64_t block_count = std::min(kWordBits - bit_index, end_address - end_address_);
     mark_free(end_address_ / kWordBits, get_low_bits(block_count) << bit_index);
@@ -172,8 +178,9 @@ void Allocator::extend(std::uint64_t end_address) {
 }
 
 bool Allocator::free_retired(std::size_t count_max) {
-  std::for_each_n(retired_.rbegin(), std::min(count_max, retired_.size()),
-                  [this](Address address) { prefetch_block(address); });
+  std::for_each_n(retired_.rbegin(), std::min(count_max, retired_.size()), [this](Address address) {
+    __builtin_prefetch(&get_used_word(address / kWordBits));
+  });
   for (; count_max > 0 && !retired_.empty(); --count_max) {
     mark_free(retired_.back() / kWordBits, get_bit(retired_.back()));
     retired_.pop_back();
@@ -186,7 +193,7 @@ void Allocator::claim(Address address) {
     throw make_damage("address={} is outside the data area [{}, {})", address, first_address_,
                       io_queue_.get_block_count());
   }
-  extend(std::uint64_t{address} + 1);
+  if (address >= end_address_) extend(std::uint64_t{address} + 1);
   if ((get_used_word(address / kWordBits) & get_bit(address)) != 0) {
     throw make_damage("address={} is allocated twice", address);
   }

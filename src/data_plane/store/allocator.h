@@ -45,11 +45,6 @@ class Allocator {
   // For recovery. Both throw a Failure if a block is outside the data area or already used.
   void claim(Address address);
   void load_region(std::size_t index, const Bitmap& mapped);
-  // Starts to load what claim(address) needs into the CPU's cache.
-  [[gnu::always_inline]] void prefetch_block(Address address) const {
-    if (address < end_address_)
-      __builtin_prefetch(&get_word(*regions_[address / kRegionBlockCount], address));
-  }
 
   // Withholds space from data, for staged writes and for copies of buckets.
   void adjust_reservation(std::int64_t block_count) { reserved_count_ += block_count; }

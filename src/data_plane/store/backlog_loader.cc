@@ -3,8 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <boost/sort/spreadsort/integer_sort.hpp>
-#include <deque>
+#include <numeric>
 
 #include "data_plane/store/page_loader.h"
 
@@ -31,16 +30,35 @@ class RangeSet {
   absl::btree_map<Key, Key> ranges_;  // From the end key to the first.
 };
 
+// A stable radix sort, which is four times as fast as Boost's spreadsort here.
+void sort_by_key(std::vector<Backlog::Entry>& entries, std::vector<Backlog::Entry>& scratch) {
+  constexpr unsigned kDigitBits = 9;
+  Key key_bits = 0;
+  for (const Backlog::Entry& entry : entries) key_bits |= entry.key;
+  scratch.resize(entries.size());
+  for (unsigned shift = 0; key_bits >> shift != 0; shift += kDigitBits, entries.swap(scratch)) {
+    std::array<std::size_t, 1 << kDigitBits> offsets{};
+    const auto get_digit = [&](const Backlog::Entry& entry) {
+      return (Key{entry.key} >> shift) % offsets.size();
+    };
+    for (const Backlog::Entry& entry : entries) ++offsets[get_digit(entry)];
+    std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), std::size_t{0});
+    for (const Backlog::Entry& entry : entries) scratch[offsets[get_digit(entry)]++] = entry;
+  }
+}
+
 class BacklogLoader {
  public:
-  explicit BacklogLoader(Components& store) : store_(store) {}
+  BacklogLoader(Components& store, std::size_t run_count)
+      : store_(store), reference_counts_(run_count) {}
 
   void decode_backlog(Decoder& decoder) {
     const auto stored = decoder.read<StoredBacklog>();
-    Layer& layer = stored.is_deleted == 0
-                       ? find_layer(stored)
-                       : *store_.backlogs.deleted_layers.emplace_back(std::make_unique<Layer>(
-                             store_.member_context, stored.member_id, decoder.read_layer(Sequence{})));
+    Layer& layer =
+        stored.is_deleted == 0
+            ? find_layer(stored)
+            : *store_.backlogs.deleted_layers.emplace_back(std::make_unique<Layer>(
+                  store_.member_context, stored.member_id, decoder.read_layer(Sequence{})));
     if (stored.id == 0 || stored.id > kBacklogIdMax || stored.next_key >= kKeyEnd ||
         stored.next_key % kLeafEntryCount != 0 || layer.get_backlog() != nullptr ||
         !store_.backlogs.layers.emplace(stored.id, &layer).second) {
@@ -82,8 +100,14 @@ class BacklogLoader {
 
   Task restore_layers() {
     for (const auto& [id, layer] : store_.backlogs.layers) {
-      restore_entries(*layer, states_.at(id));
-      co_await store_.runner.charge(kLookupCost + entries_.size() * kItemCost);
+      restore_entries(*layer, std::exchange(states_.at(id).entries, {}));
+      co_await store_.runner.charge(kLookupCost + scratch_.size() * kItemCost);
+    }
+    for (std::size_t index = 0; index < reference_counts_.size(); ++index)
+      store_.backlogs.journal.runs[index].reference_count = reference_counts_[index];
+    for (const std::vector<Address>& addresses : addresses_) {
+      for (const Address address : addresses) store_.allocator.claim(address);
+      co_await store_.runner.charge(addresses.size() * kItemCost);
     }
     for (const auto& [id, layer] : store_.backlogs.layers)
       restore_base(*layer, states_.at(id).base_id);
@@ -91,10 +115,12 @@ class BacklogLoader {
   }
 
  private:
+  static constexpr unsigned kAddressRangeBits = 22;
+
   struct State {
     std::uint32_t base_id = 0;
     RangeSet recalled_ranges;
-    std::deque<Backlog::Entry> entries;
+    std::vector<Backlog::Entry> entries;  // The newest first.
   };
 
   Layer& find_layer(const StoredBacklog& stored) const {
@@ -107,39 +133,21 @@ class BacklogLoader {
     return member->select_layer(stored.layer);
   }
 
-  void restore_entries(Layer& layer, State& state) {
-    entries_.assign(state.entries.begin(), state.entries.end());
-    state.entries = {};
-    boost::sort::spreadsort::integer_sort(
-        entries_.begin(), entries_.end(),
-        [](const Backlog::Entry& entry, unsigned shift) { return Key{entry.key} >> shift; },
-        [](const Backlog::Entry& left, const Backlog::Entry& right) {
-          return left.key < right.key;
-        });
-
-    // Each entry of a key has replaced one with a lower sequence.
-    std::size_t count = 0;
-    for (const Backlog::Entry& entry : entries_) {
-      if (count == 0 || entries_[count - 1].key != entry.key) {
-        entries_[count++] = entry;
-      } else if (entry.version.sequence > entries_[count - 1].version.sequence) {
-        entries_[count - 1] = entry;
-      }
-    }
-    entries_.resize(count);
-
-    constexpr std::size_t kPrefetchDistance = 16;
-    for (std::size_t index = 0; index < count; ++index) {
-      if (index + kPrefetchDistance < count)
-        store_.allocator.prefetch_block(
-            entries_[index + kPrefetchDistance].version.pointer.address);
-      const Backlog::Entry& entry = entries_[index];
-      store_.allocator.claim(entry.version.pointer.address);
-      ++store_.backlogs.journal.get_run(entry.run_index).reference_count;
+  void restore_entries(Layer& layer, std::vector<Backlog::Entry> entries) {
+    sort_by_key(entries, scratch_);
+    // The newest entry of a key has replaced the others.
+    const auto has_same_key = [](const Backlog::Entry& left, const Backlog::Entry& right) {
+      return left.key == right.key;
+    };
+    entries.erase(std::unique(entries.begin(), entries.end(), has_same_key), entries.end());
+    for (const Backlog::Entry& entry : entries) {
+      addresses_[entry.version.pointer.address >> kAddressRangeBits].push_back(
+          entry.version.pointer.address);
+      ++reference_counts_[entry.run_index];
       layer.restore_bounds(entry.version.sequence, entry.key);
     }
-    layer.get_backlog()->append_entries(entries_);
-    store_.backlogs.block_count += count;
+    layer.get_backlog()->append_entries(entries);
+    store_.backlogs.block_count += entries.size();
   }
 
   void restore_base(Layer& layer, std::uint32_t base_id) const {
@@ -155,14 +163,17 @@ class BacklogLoader {
 
   Components& store_;
   absl::flat_hash_map<std::uint32_t, State> states_;  // By id.
-  std::vector<Backlog::Entry> entries_;
+  std::vector<std::uint64_t> reference_counts_;       // By run.
+  // The blocks to claim, by ranges whose bitmap fits the CPU's cache.
+  std::vector<std::vector<Address>> addresses_{std::size_t{1} << (32 - kAddressRangeBits)};
+  std::vector<Backlog::Entry> scratch_;
 };
 
 }  // namespace
 
 Task load_backlogs(Components& store, Decoder& decoder, std::uint64_t count,
                    std::span<const BlockPointer> run_heads) {
-  BacklogLoader loader(store);
+  BacklogLoader loader(store, run_heads.size());
   for (std::uint64_t index = 0; index < count; ++index) loader.decode_backlog(decoder);
   store.backlogs.journal.runs.resize(run_heads.size() + 1);
   const PageConsumer add_page = [&](RunIndex run_index, Bytes page) {

@@ -36,6 +36,8 @@ struct Journal {
 
   // The last one is *open*: the running or the next checkpoint writes it.
   std::deque<Run> runs{1};
+  // Allocated for the next pages of the open run, in descending order.
+  std::vector<BlockPointer> spare_blocks;
   RunIndex first_run_index = 0;
   std::uint64_t page_count = 0;   // Of the other runs, with their indexes.
   bool has_corrupt_page = false;  // The next checkpoint must make all runs unnecessary.

@@ -1,5 +1,6 @@
 #include "data_plane/store/metadata_writer.h"
 
+#include <algorithm>
 #include <cstring>
 
 namespace keel::store {
@@ -14,9 +15,9 @@ Task retire_pages(Components& store, std::vector<BlockPointer>& pages) {
 
 }  // namespace
 
-Task write_metadata_page(Components& store, Buffer page, BlockPointer& pointer) {
+Task write_metadata_page(Components& store, Buffer page, BlockPointer& pointer, Address address) {
   while (store.cache.is_write_queue_full()) co_await store.runner.wait();
-  pointer = store.cache.write(store.allocator.allocate(), std::move(page));
+  pointer = store.cache.write(address != 0 ? address : store.allocator.allocate(), std::move(page));
   co_await store.runner.charge(kPageCost);
 }
 
@@ -43,11 +44,23 @@ Task write_chain(Components& store, Bytes bytes, Chain& chain) {
   }
 }
 
+// A long run gets consecutive addresses, so that recovery reads it in large requests.
 Task append_journal_page(Components& store, Journal& journal, Buffer page) {
-  co_await write_metadata_page(store, std::move(page), journal.runs.back().pages.emplace_back());
+  std::vector<BlockPointer>& pages = journal.runs.back().pages;
+  if (journal.spare_blocks.empty()) {
+    const bool is_long = pages.size() >= kChunkBlockCount &&
+                         store.allocator.count_writable_blocks() >= kChunkBlockCount;
+    journal.spare_blocks.resize(is_long ? kChunkBlockCount : 1);
+    store.allocator.allocate(journal.spare_blocks);
+    std::ranges::reverse(journal.spare_blocks);
+  }
+  const Address address = journal.spare_blocks.back().address;
+  journal.spare_blocks.pop_back();
+  co_await write_metadata_page(store, std::move(page), pages.emplace_back(), address);
 }
 
 Task close_journal_run(Components& store, Journal& journal) {
+  co_await retire_pages(store, journal.spare_blocks);
   while (!journal.is_empty() && journal.runs.front().reference_count == 0) {
     Journal::Run run = std::move(journal.runs.front());
     journal.runs.pop_front();

@@ -6,8 +6,9 @@
 
 namespace keel::store {
 
-// Queues `page` for a new address, and sets `pointer`.
-Task write_metadata_page(Components& store, Buffer page, BlockPointer& pointer);
+// Queues `page` for `address`, or for a new one if that is zero, and sets `pointer`.
+Task write_metadata_page(Components& store, Buffer page, BlockPointer& pointer,
+                         Address address = 0);
 void retire_metadata_page(Components& store, Address address);
 // Replaces `chain` with `bytes`.
 Task write_chain(Components& store, Bytes bytes, Chain& chain);

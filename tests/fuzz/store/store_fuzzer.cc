@@ -7,6 +7,7 @@
 #include "common/base/assert.h"
 #include "common/base/checksum.h"
 #include "fuzz/support/input.h"
+#include "simulation/world/stored_root.h"
 #include "unit/store/image_editor.h"
 #include "unit/store/store_driver.h"
 
@@ -16,7 +17,7 @@ namespace {
 using fuzz::Input;
 using simulation::DiskImage;
 
-constexpr std::uint64_t kDeviceBytes = 16 * kMebibyte;
+constexpr std::uint64_t kDeviceBytes = 8 * kMebibyte;
 constexpr unsigned kMutationCountMax = 8;
 // Blocks in one leaf, in its sibling, and below another interior page.
 constexpr std::array<std::uint64_t, 4> kFirstBlocks{0, 5, 300, 40'000};
@@ -28,11 +29,13 @@ class Sample {
     driver_.wait_until_open();
     mutate_members(1);
     driver_.run_until_idle();
-    mutate_members(4);
     fill_journals();
-    mutate_members(5);
+    mutate_members(4);
     driver_.get_store().delete_member(MemberId{3});
     driver_.commit();
+    const simulation::StoredRoot root = simulation::read_stored_root(get_image());
+    KEEL_ASSERT(!root.plane_runs.empty() && !root.backlog_runs.empty());
+    KEEL_ASSERT(std::ranges::count(root.backlogs, 1U, &StoredBacklog::is_deleted) == 1);
     for (const std::uint64_t address : get_image().list_written_blocks()) {
       Block block;
       get_image().read_block(address, block);
@@ -70,10 +73,9 @@ class Sample {
   // deleted snapshot.
   void fill_journals() {
     MemberStore& member = driver_.create_member(20);
-    for (std::uint64_t index = 0; index < 160; ++index) {
-      KEEL_ASSERT(member.merge(make_write(index % 32 * kLeafEntryCount + index / 32)));
-      if (index % 8 == 7) driver_.commit();
-    }
+    for (std::uint64_t leaf = 0; leaf < 6; ++leaf)
+      KEEL_ASSERT(member.merge(make_write(leaf * kLeafEntryCount, 7)));
+    driver_.run_checkpoint();
     member.advance_to_snapshot(make_snapshot_marker(SnapshotId{1}, Sequence{++sequence_}));
     member.set_retention({SnapshotId{1}, {}});
     KEEL_ASSERT(member.merge({.extent = make_trim_extent(++sequence_, 3, 600)}));

@@ -137,6 +137,25 @@ TEST(StoreJournalTest, ScatteredWritesShareLeavesAndSurviveACrash) {
   scenario.expect_no_leak();
 }
 
+TEST(StoreJournalTest, LongRunHasConsecutivePagesAndLeaksNone) {
+  JournalScenario scenario;
+  StoreDriver& driver = scenario.driver;
+  for (std::uint64_t leaf = 0; leaf < 6000; ++leaf)
+    ASSERT_TRUE(driver.get_member(1).merge(
+        driver.make_write(make_data_extent(++scenario.sequence, leaf * kLeafEntryCount))));
+  driver.commit();
+  driver.run_until([&] {
+    return driver.get_store().get_write_delay() == 0ns &&
+           driver.get_store().get_background_deadline() > driver.get_time() + 100ms &&
+           driver.get_store().get_oldest_request_time() == kNever;
+  });
+  const StoredRoot root = scenario.read_root();
+  ASSERT_THAT(root.backlog_runs, Contains(testing::SizeIs(36)));
+  const std::vector<BlockPointer>& pages = root.backlog_runs.front();
+  EXPECT_EQ(pages[31].address, pages[16].address + 15);
+  scenario.expect_no_leak();
+}
+
 TEST(StoreJournalTest, IdleStoreEmptiesItsJournalsAlsoAfterARestart) {
   JournalScenario scenario;
   scenario.write_random_blocks(1, 2000);
