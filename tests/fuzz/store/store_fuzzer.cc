@@ -17,25 +17,28 @@ namespace {
 using fuzz::Input;
 using simulation::DiskImage;
 
-constexpr std::uint64_t kDeviceBytes = 8 * kMebibyte;
+constexpr std::uint64_t kDeviceBytes = 4 * kMebibyte;
 constexpr unsigned kMutationCountMax = 8;
 // Blocks in one leaf, in its sibling, and below another interior page.
 constexpr std::array<std::uint64_t, 4> kFirstBlocks{0, 5, 300, 40'000};
 
-// A store with each kind of page, and each type of record in the log after its checkpoint.
+// A store with each kind of page, and either with both journals, or with each type of record in the
+// log after its checkpoint.
 class Sample {
  public:
-  Sample() {
+  explicit Sample(bool has_journals)
+      : driver_(DiskImage{kDeviceBytes, kDeviceBytes},
+                has_journals ? kJournalOptions : kTinyOptions) {
     driver_.wait_until_open();
     mutate_members(1);
     driver_.run_until_idle();
-    fill_journals();
-    mutate_members(4);
-    driver_.get_store().delete_member(MemberId{3});
-    driver_.commit();
-    const simulation::StoredRoot root = simulation::read_stored_root(get_image());
-    KEEL_ASSERT(!root.plane_runs.empty() && !root.backlog_runs.empty());
-    KEEL_ASSERT(std::ranges::count(root.backlogs, 1U, &StoredBacklog::is_deleted) == 1);
+    if (has_journals) {
+      fill_journals();
+    } else {
+      mutate_members(4);
+      driver_.get_store().delete_member(MemberId{3});
+      driver_.commit();
+    }
     for (const std::uint64_t address : get_image().list_written_blocks()) {
       Block block;
       get_image().read_block(address, block);
@@ -80,6 +83,9 @@ class Sample {
     member.set_retention({SnapshotId{1}, {}});
     KEEL_ASSERT(member.merge({.extent = make_trim_extent(++sequence_, 3, 600)}));
     driver_.run_checkpoint();
+    const simulation::StoredRoot root = simulation::read_stored_root(get_image());
+    KEEL_ASSERT(!root.plane_runs.empty() && !root.backlog_runs.empty());
+    KEEL_ASSERT(std::ranges::count(root.backlogs, 1U, &StoredBacklog::is_deleted) == 1);
   }
 
   void mutate_member(MemberStore& member) {
@@ -104,7 +110,7 @@ class Sample {
     driver_.commit();
   }
 
-  StoreDriver driver_{DiskImage{kDeviceBytes, kDeviceBytes}, kJournalOptions};
+  StoreDriver driver_;
   std::uint64_t sequence_ = 0;
   SnapshotId last_snapshot_id_{};
   std::set<std::uint32_t> data_checksums_;
@@ -186,12 +192,13 @@ void exercise_store(Input& input, StoreDriver& driver) {
 }
 
 void run_input(Input& input) {
-  static Sample sample;
+  static std::array samples{Sample{/*has_journals=*/false}, Sample{/*has_journals=*/true}};
+  Sample& sample = samples[input.take_below(samples.size())];
   DiskImage image = sample.get_image();
   for (unsigned count = 1 + input.take_below(kMutationCountMax); count > 0; --count) {
     if (!input.is_exhausted()) mutate_image(input, image, sample.metadata_addresses);
   }
-  StoreDriver driver(image, kJournalOptions);
+  StoreDriver driver(image, input.ConsumeBool() ? kJournalOptions : kTinyOptions);
   try {
     exercise_store(input, driver);
   } catch (const std::runtime_error&) {
