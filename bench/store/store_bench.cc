@@ -50,8 +50,10 @@ class Benchmark {
   explicit Benchmark(const Arguments& arguments)
       : arguments_(arguments),
         leaf_count_(arguments.data_gib * 1024),
-        device_block_count_(static_cast<std::uint64_t>(static_cast<double>(leaf_count_ * store::kLeafEntryCount) / arguments.fullness)),
-        runner_(arguments.member_count, leaf_count_ / arguments.member_count, device_block_count_, make_options(arguments)) {}
+        device_block_count_(static_cast<std::uint64_t>(
+            static_cast<double>(leaf_count_ * store::kLeafEntryCount) / arguments.fullness)),
+        runner_(arguments.member_count, leaf_count_ / arguments.member_count, device_block_count_,
+                make_options(arguments)) {}
 
   void run_parts() {
     fmt::print("{:<58}{:>12}  {}\n", fmt::format("With {} GiB of data", arguments_.data_gib),
@@ -78,8 +80,10 @@ class Benchmark {
   }
 
   void print_estimates() const {
-    const std::uint64_t default_bytes = std::max(store::StoreOptions{}.map_cache_bytes, leaf_count_ * store::kCacheBytesPerLeaf);
-    const store::MapCosts costs = store::estimate_map_costs(leaf_count_ * store::kLeafEntryCount, device_block_count_,
+    const std::uint64_t default_bytes =
+        std::max(store::StoreOptions{}.map_cache_bytes, leaf_count_ * store::kCacheBytesPerLeaf);
+    const store::MapCosts costs = store::estimate_map_costs(
+        leaf_count_ * store::kLeafEntryCount, device_block_count_,
         arguments_.cache_mib > 0 ? arguments_.cache_mib << 20 : default_bytes);
     print_figure("Estimate: device reads for a uniform read", 1 + costs.reads_per_read);
     print_figure("Estimate: device blocks for a lone write", 2 + costs.writes_per_write);
@@ -190,7 +194,8 @@ class Benchmark {
     }
     const Measurement first = write_batches(100'000);
     print_figure("The first 100,000 writes after the snapshots, s", to_seconds(first.elapsed_time));
-    print_figure("Device blocks for a lone write, just after the snapshots", get_blocks_per_write(write_alone()), "2.4");
+    print_figure("Device blocks for a lone write, just after the snapshots",
+                 get_blocks_per_write(write_alone()), "2.4");
     // By then the snapshots have all their updates, and most merged leaves are copied from them.
     write_batches(4 * leaf_count_);
     const Measurement lone = write_alone();

@@ -127,7 +127,10 @@ std::size_t Backlog::count_leaf_entries(Key first_key) const {
   if (found == groups_.end()) return 0;
   const std::vector<Entry>& group = found->second;
   const auto first = group.begin() + static_cast<std::ptrdiff_t>(find_index(group, first_key));
-  return std::find_if(first, group.end(), [=](const Entry& entry) { return entry.key >= first_key + kLeafEntryCount; }) - first;
+  return std::find_if(
+             first, group.end(),
+             [=](const Entry& entry) { return entry.key >= first_key + kLeafEntryCount; }) -
+         first;
 }
 
 Key Backlog::find_end_key(Key first_key, std::uint64_t count) const {

@@ -50,7 +50,7 @@ class Backlog {
   Groups& get_groups() { return groups_; }
 
   const std::uint32_t id;
-  Delta trims;  // Only while the layer has a base.
+  Delta trims;       // Only while the layer has a base.
   Sequence layer{};  // The layer's name as of the last checkpoint, unless it is deleted.
   bool is_deleted = false;
 

@@ -12,13 +12,14 @@ constexpr double kUrgentFactor = 64;
 
 }  // namespace
 
-// The page demand stands for the leaves that do not exist yet. It includes those of the backlogs, so
-// its weight must be small for the target to converge.
+// The page demand stands for the leaves that do not exist yet. It includes those of the backlogs,
+// so its weight must be small for the target to converge.
 std::uint64_t BacklogPlanner::get_block_count_target() const {
   const Allocator& allocator = store_.allocator;
-  const std::uint64_t count = std::min(
-      kBacklogEntryCountPerPage * (allocator.get_map_page_count() + allocator.get_page_demand() / 8),
-      store_.io_queue.get_block_count_limit() / kDeviceBlocksPerBacklogEntry);
+  const std::uint64_t count =
+      std::min(kBacklogEntryCountPerPage *
+                   (allocator.get_map_page_count() + allocator.get_page_demand() / 8),
+               store_.io_queue.get_block_count_limit() / kDeviceBlocksPerBacklogEntry);
   return std::min(std::max(count, kTargetFactorMin * store_.journal_threshold),
                   allocator.get_usage().free_block_count / kFreeBlocksPerBacklogEntry + 1);
 }

@@ -12,13 +12,15 @@ namespace {
 
 // A leaf with this many updates in one delta costs no more now than in a round-robin merge.
 constexpr std::size_t kDenseUpdateCount = 8;
-// The blocks that a member occupies twice, in its tree and its backlog, stay below 1/16 of its size.
+// The blocks that a member occupies twice, in its tree and its backlog, stay below 1/16 of its
+// size.
 constexpr std::size_t kLeafEntryCountMax = 16;
 
 bool is_dense(const LeafUpdates& leaf, const Backlog* backlog, Key first_key) {
   const std::size_t count = leaf.get_versions().size();
   return count >= kDenseUpdateCount ||
-         (backlog != nullptr && count + backlog->count_leaf_entries(first_key) > kLeafEntryCountMax);
+         (backlog != nullptr &&
+          count + backlog->count_leaf_entries(first_key) > kLeafEntryCountMax);
 }
 
 }  // namespace

@@ -32,11 +32,16 @@ inline MapCosts estimate_map_costs(std::uint64_t data_block_count, std::uint64_t
   constexpr double kCachedLeafBytes = sizeof(CompactPage) + kPageOverheadBytes;
   constexpr double kOtherPagesPerWrite = 0.04;  // The journals, the planes and the root chain.
   const std::uint64_t leaf_count = data_block_count / kLeafEntryCount + 1;
-  const std::uint64_t free_count = device_block_count - std::min(device_block_count, data_block_count + data_block_count / 32);
+  const std::uint64_t free_count =
+      device_block_count - std::min(device_block_count, data_block_count + data_block_count / 32);
   const std::uint64_t entry_count = std::min({kBacklogEntryCountPerPage * leaf_count,
-      device_block_count / kDeviceBlocksPerBacklogEntry, free_count / kFreeBlocksPerBacklogEntry});
-  const double leaves_per_write = static_cast<double>(leaf_count) / static_cast<double>(std::max(2 * entry_count, leaf_count));
-  const double miss_ratio = std::max(0.0, 1 - static_cast<double>(map_cache_bytes) / kCachedLeafBytes / static_cast<double>(leaf_count));
+                                              device_block_count / kDeviceBlocksPerBacklogEntry,
+                                              free_count / kFreeBlocksPerBacklogEntry});
+  const double leaves_per_write =
+      static_cast<double>(leaf_count) / static_cast<double>(std::max(2 * entry_count, leaf_count));
+  const double miss_ratio =
+      std::max(0.0, 1 - static_cast<double>(map_cache_bytes) / kCachedLeafBytes /
+                            static_cast<double>(leaf_count));
   return {miss_ratio, miss_ratio * leaves_per_write, leaves_per_write + kOtherPagesPerWrite};
 }
 
