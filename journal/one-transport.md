@@ -88,7 +88,7 @@ real processes then found what the design lacked. All of this is fixed in the mo
 | An overbooked client core sent no bulk message at all | A step sends all prompt output, and its budget counts only bulk |
 | A program that polls every 3 ms took that for a queue | Samples that span a missed deadline count as the base |
 | On a link of 20 MB/s, padded probes and searches for the MTU made a p99 of 14 s | Probes have 48 bytes, the timeout follows the present round trip, and only large losses start a search |
-| Connections took each other's queue for jitter | [A lower factor](congestion-window.md#jitter-a-trade-off-that-remains) |
+| Connections took each other's queue for jitter | [No allowance for jitter](congestion-window.md#jitter-a-trade-off-that-remains) |
 | Clients with one seed had one key | [No seeds](packet-authentication.md#the-exchange) |
 
 With 16 real nodes behind a round trip of 20 ms, and behind stalls of up to 200 ms, there was no failover. At 20 ms, 64
@@ -122,7 +122,7 @@ With the patch, 34 of the 545 tests of `data_plane_test` and `simulation_test` f
 | `LateReplicaTest` | A killed node now stalls for 2 ms and is left after 40, where TCP's reset was immediate. The quicker bypass of a replica that stalls often, and the pause after a resumption, are gone. Under heavy loss, the longest request takes 0.9 s, not 0.4 |
 | Eight of `SaturatedLinkTest` | Recovery and deep queues get 0.4 to 0.85 of their reservations beside imports, which steps 2 and 4 should mend. Reads beside a rejoin at 20 MB/s have a p99 of 7.6 ms, not 5. One test expects degraded stripes |
 | `ManyConnectionsTest` | A p99 of 2.4 ms in the second of a kill, probably for the same reason. Its known issue no longer shows in the other case |
-| Five of `ScheduleTest`, one of `ResizeTest` | A wait for a sync after a healed partition times out. Not diagnosed. The simulator's TCP resumes within 5 ms, and probes back off to 1 s |
+| Five of `ScheduleTest`, one of `ResizeTest` | They wait for a sync. In the one that was traced, `isolate` relies on a TCP reset to lose a write, which now arrives after the partition, so no sync is needed. The fixture must end the rpc connections |
 | `BusyTest` with rare polls (1.3 s, not 0.1), and single tests of `BurstTest`, `AccountingTest` and `SlowBadSectorTest` | Not diagnosed |
 
 Two things deserve a look before the switch. A killed process is no longer seen at once; the port could report ICMP's

@@ -15,9 +15,6 @@ constexpr double kLossFractionMin = 1.0 / 32;
 constexpr std::uint8_t kDelayedRoundCountMax = 3;
 // After a decrease, the window grows only additively for this many rounds.
 constexpr std::uint32_t kAdditiveRoundCount = 8;
-// The queue of several connections varies by a tenth, and each takes that for jitter. With a factor
-// of 10 or more it would thus raise its own target without end.
-constexpr int kJitterFactor = 6;
 constexpr std::uint32_t kBusyPacketCount = 8;  // In a round.
 constexpr std::uint8_t kDrainRoundCount = 3;
 constexpr Duration kDrainIntervalMin = kSweepInterval / 8;
@@ -90,17 +87,7 @@ void CongestionWindow::check_starvation(TimePoint now) {
 // As in Swift, a small window has a higher target, which makes the windows of a link converge.
 Duration CongestionWindow::get_target_delay() const {
   const Duration delay = std::max(kTargetDelayMin, base_round_trip_ / 4);
-  return std::max(delay + kTargetDelayMin * 2 * kBytesMin / window_bytes_, kJitterFactor * jitter_);
-}
-
-// A queue that grows or shrinks changes the round trip in one direction, and must not raise the
-// target. So only a change that the next round reverses counts.
-void CongestionWindow::measure_jitter(Duration sample_max) {
-  const Duration change = round_trip_ - earlier_round_trip_;
-  const Duration previous_change = std::exchange(previous_change_, change);
-  const bool is_reversal = (change < Duration{}) != (previous_change < Duration{});
-  const Duration sample = std::min({abs(change), abs(previous_change), sample_max});
-  jitter_ += ((is_reversal ? sample : Duration{}) - jitter_) / 16;
+  return delay + kTargetDelayMin * 2 * kBytesMin / window_bytes_;
 }
 
 // A round's minimum misses the queue of a burst, and its other samples may be jitter. So the window
@@ -108,7 +95,6 @@ void CongestionWindow::measure_jitter(Duration sample_max) {
 void CongestionWindow::adjust_window(Duration high_round_trip) {
   const Duration target_delay = get_target_delay();
   const Duration target = base_round_trip_ + target_delay;
-  if (drain_round_count_ == 0) measure_jitter(target_delay);
   standing_round_trip_ =
       delayed_round_count_ == 0 ? round_trip_ : std::min(standing_round_trip_, round_trip_);
   delayed_round_count_ = round_trip_ > target ? delayed_round_count_ + 1 : 0;

@@ -39,7 +39,6 @@ class CongestionWindow {
   void finish_round(Duration last_sample, TimePoint now);
   void schedule_drain(TimePoint now);
   void check_starvation(TimePoint now);
-  void measure_jitter(Duration sample_max);
   Duration get_target_delay() const;
   void adjust_window(Duration high_round_trip);
 
@@ -62,8 +61,6 @@ class CongestionWindow {
   std::uint32_t rounds_since_decrease_ = 1;
   Duration standing_round_trip_{};  // The minimum of the delayed rounds.
 
-  Duration previous_change_{};
-  Duration jitter_{};
   TimePoint full_time_;
   TimePoint drain_time_;
   TimePoint starvation_start_ = kNever;  // The window has been near kBytesMin since then.
