@@ -66,7 +66,27 @@ runs on three CPUs of a machine whose other CPUs were compiling, so the runs var
 Only the back end itself is clearly outside the noise. Polling with `recvmmsg` was dropped: it needs a second batch state in
 the port, and gained nothing here.
 
+## Four nodes
+
+`bench/fan-in --case limit` on a quiet 32-core EPYC guest, with the TCP and UDP transport and without NIC cores, because that
+guest's kernel has no polling NAPI threads. One run each, so a ratio can differ severalfold in the next. The cells are the
+worst p99 ÷ the budget of 2 ms.
+
+| kIOPS a core | 30 | 40 | 50 | 60 | 70 | Highest rate | Bare: a flush for each reply; for each batch |
+|---|---|---|---|---|---|---|---|
+| Kernel UDP | 5.2 | 1.9 | 2.4 | 4.4 | 39 | 70, the last step | 65; 75 |
+| Polling with `recvmmsg` | 0.8 | 2.3 | 3.2 | 5.1 | 194 | 67 | 71; 78 |
+| One flush for each poll of the shard | 0.2 | 1.5 | 2.6 | 4.8 | 39 | 70, the last step | 63; 65 |
+| AF_XDP | | 1.4 | 1.8 | 3.1 | 40 | 87 | 74; 91 |
+
+Keel exceeds the first bare rate because requests share packets once they queue. One flush for each poll changed nothing that
+these runs can show, so the shard still flushes each datagram.
+
 ## What stands in the way
+
+The targets, 55,000 IOPS in budget on kernel UDP and 110,000 on AF_XDP, are missed. The p99 reaches 3 ms at 40,000 on both
+ports, which is half of their highest rate, so the cost of packets is not what breaks the budget first. That cause is not found.
+Beyond it, even bare packets reach only 91,000 on a veth whose sender also pays for the delivery.
 
 On veth, AF_XDP has only copy mode, in which `sendto` builds a socket buffer for each frame. So a shard still makes one system
 call for each flush, and that call is the largest part of the probe's busy time. Another 5% of the samples are interrupts by
