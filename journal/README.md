@@ -48,6 +48,7 @@ of its time; the [manual](../README.md#documentation) describes the present.
 ## Network and polling
 
 - [The cost of a lone request](lone-requests.md)
+- [A short path for a lone request](short-path.md)
 - [Datagrams beside TCP](datagrams.md)
 - [The packet port, and AF_XDP](af-xdp.md)
 - [One transport, and the plan for the switch to it](one-transport.md)

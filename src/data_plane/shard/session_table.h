@@ -47,8 +47,8 @@ class SessionTable {
   }
 
   // Requires that there is none for `channel_id`.
-  void add_session(std::uint32_t channel_id, SessionPointer session) {
-    sessions_.emplace(channel_id, std::move(session));
+  void add_session(std::uint32_t channel_id, const SessionPointer& session) {
+    sessions_.emplace(channel_id, session);
   }
 
   // Does nothing if there is none.
