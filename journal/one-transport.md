@@ -72,7 +72,23 @@ Bulk transfers on machine B, in GB/s, with one core for each end. Loopback gives
 So the transport alone reaches **0.55 to 0.6 of TCP**, and machine A agrees. Bare UDP with GSO is already at 0.85,
 because a sender copies into the port's buffer and a send has at most 64 KiB. The tags and the receiver's reassembly take
 the rest. The same packets over TCP would keep the tags and add a copy. A bulk stream of its own would need tags too.
-The end-to-end rates with the prototype below were not measured.
+
+That loss reaches the user. With the prototype below, four single-core nodes on `ram` media and `bench/scenarios/peak.toml`
+in phases of 2 s, three alternating runs on a quiet machine gave:
+
+| | Today | Over rpc | Ratio of the medians |
+|---|---|---|---|
+| 4 KiB reads, thousands a second | 856, 927, 732 | 532, 569, 515 | 0.62 |
+| 70% reads | 671, 695, 533 | 432, 462, 460 | 0.69 |
+| Writes | 542, 505, 511 | 324, 332, 322 | 0.63 |
+| Sequential 1 MiB reads, GiB/s | 5.6, 6.1, 5.4 | 3.4, 3.6, 3.6 | 0.64 |
+| Sequential 1 MiB writes | 2.6, 2.9, 2.3 | 1.8, 1.6, 1.9 | 0.68 |
+
+**The switch must keep 0.9 of these, so this blocks it.** These runs were not profiled. In the order of their promise:
+- Give bulk channels a TCP stream, with one tag for each 64 KiB and blocks sent from their buffers and parsed in place.
+  Only the tag is then added: about 3 µs to the 8 to 22 that a transfer costs, or 12 without AVX-512.
+- Let the port send from the messages' buffers, and keep messages of one block in one packet, which saves both copies.
+- Bring back the wait for a full batch on a busy core. The prototype only waits for a request's slack.
 
 ## The holder and the shard over it
 `experiments/rpc-switch.patch` puts `Channel` and the shard on the module, and deletes the old layer: 2,700 lines less and
@@ -97,6 +113,8 @@ latency above 10 ms for a queue. With 60 ms there, they reached their rate, and 
 overloaded machine. So the transport alone does not make that case pass.
 
 ## The switch
+First bring the bulk rates to 0.9 of today's, as above. Then:
+
 1. Apply the patch. `Channel` maps frames to messages. Everything but reads and lists is ordered, in both directions, and
    a read follows its channel's last `open`. A closed channel still gets its replies, and `close` has one.
 2. A request is prompt if it is reserved, if it conforms and has at most five blocks, or if it is an `open`, a `promise`
