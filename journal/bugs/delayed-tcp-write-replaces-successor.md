@@ -78,5 +78,25 @@ manager does not keep the second socket, so a restart refuses new readers for a 
 reader that stays on the writable URI disconnects a TCP writer, which is an upgrade step. A live migration on one TCP export pauses the
 source's first write after the destination's connection for 1 s. A reader on the read-only URI can still see a dead writer's last writes arrive.
 
+## Two cases that these rules missed
+
+Found by a model that tested the change on a development cluster. 192 random orders of readers, writers and a dead client on one agent gave no wrong block.
+
+**The successor is on the other host of a live migration.** The rules saw only the connections of one export. The dead client's write reached the export in standby,
+fetched the lease, and replaced a write that the other host had acknowledged. Now a TCP connection closes at a write if the export has left standby since its handshake.
+
+| Option | Result |
+|---|---|
+| Close the TCP writers when the export enters standby | Rejected: it misses a client that connects in standby, such as the destination of a cancelled migration |
+| Close a TCP connection at any write in standby | Rejected: nothing would fetch the lease, so a live client would reconnect for ever |
+| Let the write fetch the lease, and close its connection before the submission | Chosen. The next handshake follows the other host's last request |
+
+It costs a TCP writer one reconnection each time the lease returns, and one virtual call for each write. The count is not recorded, so a restarted agent
+misses a standby that ends before it gets its lease.
+
+**An excluded connection had a deferred write.** While the volume was busy, the successor's read and then the dead client's write waited for submission. A later
+connection excluded the next write, which removed the dead client from the candidates. So the read was not recorded for it, and the deferred write followed that read.
+An excluded connection now stays a candidate until it is destroyed.
+
 **Tests.** `WriterExclusionTest`, `test_nbd_tls.py` and `test_dead_tcp_client.py`. `test_tcp_stall.py` covers the last
 two scripts.

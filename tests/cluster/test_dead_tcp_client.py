@@ -77,6 +77,30 @@ def test_delayed_write_does_not_follow_the_successors_read(shared_cluster, succe
     successor.verify_volume()
 
 
+@pytest.mark.parametrize("connects_in_standby", [False, True], ids=["holder", "standby"])
+def test_delayed_write_does_not_replace_that_of_another_host(cluster, run_on_second_host,
+                                                             connects_in_standby):
+    export = TcpExport(cluster, "data")
+    successor = CheckedDisk(
+        run_on_second_host("volume", "attach", "data", "--standby").stdout.strip())
+    if connects_in_standby:
+        successor.write_range(0, BLOCK_BYTES)
+    proxy = PausingProxy(export.address)
+    dead_client = CheckedDisk(export.uri.replace(f":{export.address[1]}/", f":{proxy.port}/"))
+    proxy.is_forwarding.clear()
+    cookie = dead_client.handle.aio_pwrite(bytearray(b"A" * BLOCK_BYTES), 0)
+    successor.write_range(0, BLOCK_BYTES)
+    proxy.is_forwarding.set()
+    with pytest.raises(nbd.Error):
+        dead_client.wait_for_request(cookie)
+
+    # A live client reconnects, and finds the lease that its write has fetched.
+    reconnected_client = CheckedDisk(export.uri)
+    reconnected_client.expected_data = successor.expected_data
+    reconnected_client.write_range(BLOCK_BYTES, BLOCK_BYTES)
+    successor.verify_volume()
+
+
 def test_qemu_takes_over_from_a_writer_that_changed_what_it_had_read(
         shared_cluster, start_process, tmp_path):
     """The destination of a live migration reads sector 0 long before its first write."""

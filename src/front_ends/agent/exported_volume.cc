@@ -152,6 +152,14 @@ bool ExportedVolume::has_handed_over() const {
          (status_.has_handed_over || (held_volume_ && held_volume_->is_standby_source()));
 }
 
+// held_volume_ leaves standby before handle_lease_change runs, but the other host gets the lease
+// only after it has run.
+std::uint64_t ExportedVolume::get_lease_return_count() const {
+  const bool is_in_standby = info_.state == AttachmentState::kStandby &&
+                             held_volume_->get_state() == client::VolumeState::kStandby;
+  return standby_count_ - (is_in_standby ? 1 : 0);
+}
+
 bool ExportedVolume::detect_handover() {
   const bool is_source = protocol_ == Protocol::kVhost && held_volume_->is_standby_source();
   if (std::exchange(is_standby_source_, is_source) || !is_source) return false;
@@ -176,7 +184,10 @@ void ExportedVolume::handle_lease_change() {
   const client::VolumeState state = held_volume_->get_state();
   if (state != client::VolumeState::kAttaching)
     is_size_current_ = state != client::VolumeState::kStandby;
-  if (state == client::VolumeState::kStandby) set_state(AttachmentState::kStandby);
+  if (state == client::VolumeState::kStandby) {
+    if (info_.state != AttachmentState::kStandby) ++standby_count_;
+    set_state(AttachmentState::kStandby);
+  }
   if (state == client::VolumeState::kAttaching) set_state(AttachmentState::kAttaching);
   if (state == client::VolumeState::kAttached) set_state(AttachmentState::kAttached);
   if (state == client::VolumeState::kFenced) set_state(AttachmentState::kFenced);

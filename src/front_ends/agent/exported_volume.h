@@ -79,6 +79,7 @@ class ExportedVolume final : private exports::Volume {
   bool is_size_current() const override { return is_size_current_; }
   bool is_size_recorded() const override { return info_.size_bytes <= recorded_size_bytes_; }
   bool has_handed_over() const override;
+  std::uint64_t get_lease_return_count() const override;
   bool allows_stale_memory() const override { return allows_stale_memory_; }
   bool has_name(std::string_view name) const override;
   bool is_read_only() const override { return is_read_only_; }
@@ -100,6 +101,7 @@ class ExportedVolume final : private exports::Volume {
   WakeSignal& save_signal_;
   SharedStatus& status_;
   std::uint64_t recorded_size_bytes_;
+  std::uint64_t standby_count_ = 0;  // How often the state has become kStandby.
   bool is_size_current_ = false;
   bool is_standby_source_ = false;  // At the last change of the lease.
   bool is_handover_withheld_ = false;

@@ -26,6 +26,8 @@ class Volume {
   // Whether a live migration's destination has the lease, or has taken it since the last call of
   // submit().
   virtual bool has_handed_over() const { return false; }
+  // How often the volume has left standby, in which another host may have served requests.
+  virtual std::uint64_t get_lease_return_count() const { return 0; }
   // Whether to serve a migrated guest whose memory can lack the data of reads.
   virtual bool allows_stale_memory() const { return false; }
   // Whether a client may select the export by `name`, which the volume has or had.

@@ -76,8 +76,11 @@ void Connection::wake() {
 // client was alive after the last request of another connection arrived.
 bool Connection::may_submit(const exports::Command& command) {
   if (socket_ == nullptr) return false;
-  if (WriterExclusion::changes_foreign_read(*this, command)) {
-    log_exclusion("another connection has read the range of its write");
+  const bool changes_foreign_read = WriterExclusion::changes_foreign_read(*this, command);
+  if (changes_foreign_read ||
+      WriterExclusion::changes_data_after_standby(*this, command, context_.volume)) {
+    log_exclusion(changes_foreign_read ? "another connection has read the range of its write"
+                                       : "another host has had the lease");
     close();
     return false;
   }
@@ -184,7 +187,7 @@ Connection::InputState Connection::parse_handshake() {
   if (!negotiation_.consume_message(input_)) return InputState::kIncomplete;
   copy_handshake_output();
   if (negotiation_.is_relayed() && !is_read_only())
-    context_.writer_exclusion.add_relayed_member(*this);
+    context_.writer_exclusion.add_relayed_member(*this, context_.volume);
   if (is_negotiated()) negotiation_timer_.cancel();
   return negotiation_.get_state() == Negotiation::State::kEnded ? InputState::kEnded
                                                                 : InputState::kRunnable;

@@ -12,7 +12,8 @@ bool is_read(const Request& request) {
 
 }  // namespace
 
-void WriterExclusion::add_relayed_member(Member& member) {
+void WriterExclusion::add_relayed_member(Member& member, const exports::Volume& volume) {
+  member.lease_return_count_ = volume.get_lease_return_count();
   if (!std::exchange(member.is_relayed_, true)) candidates_.push_back(member);
 }
 
@@ -24,9 +25,8 @@ WriterExclusion::Admission WriterExclusion::admit_write(Member& member, TimePoin
   // Either this client is dead and the later one its successor, or the reverse. Only one may write.
   if (member.is_relayed_ && has_later_candidate(member)) {
     member.wait_deadline_ = std::min(member.wait_deadline_, now + kWaitTimeout);
-    if (now < member.wait_deadline_) return Admission::kWaiting;
-    member.ListNode<CandidateTag>::unlink();
-    return Admission::kExcluded;
+    // It stays a candidate, because an earlier write of it may still wait for its submission.
+    return now < member.wait_deadline_ ? Admission::kWaiting : Admission::kExcluded;
   }
   member.wait_deadline_ = kNever;
   const bool is_first_write = !std::exchange(member.has_written_, true);
@@ -44,6 +44,13 @@ bool WriterExclusion::changes_foreign_read(const Member& member, const Request& 
   return member.is_relayed_ && !is_read(request) &&
          member.foreign_reads_.overlaps_range(request.offset_bytes,
                                               request.offset_bytes + request.length_bytes);
+}
+
+// In standby the write still fetches the lease, so a live client's next connection can write.
+bool WriterExclusion::changes_data_after_standby(const Member& member, const Request& request,
+                                                 const exports::Volume& volume) {
+  return member.is_relayed_ && !is_read(request) &&
+         member.lease_return_count_ != volume.get_lease_return_count();
 }
 
 void WriterExclusion::record_submission(const Member& member, const Request& request) {

@@ -4,6 +4,7 @@
 
 #include "common/base/intrusive_list.h"
 #include "common/base/time.h"
+#include "front_ends/exports/volume.h"
 #include "front_ends/nbd/read_set.h"
 #include "keel/request.h"
 
@@ -33,8 +34,9 @@ class WriterExclusion {
 
     bool is_relayed_ = false;
     bool has_written_ = false;
-    TimePoint wait_deadline_ = kNever;  // Of the write that has Admission::kWaiting.
-    ReadSet foreign_reads_;             // What other connections have read since its handshake.
+    TimePoint wait_deadline_ = kNever;      // Of the write that has Admission::kWaiting.
+    ReadSet foreign_reads_;                 // What other connections have read since its handshake.
+    std::uint64_t lease_return_count_ = 0;  // The volume's, at the end of the handshake.
   };
 
   enum class Admission : std::uint8_t {
@@ -46,13 +48,16 @@ class WriterExclusion {
   // How long a write waits for the end of a later connection, such as that of nbdinfo.
   static constexpr Duration kWaitTimeout = 1s;
 
-  // Marks `member` as a TCP connection, during its handshake.
-  void add_relayed_member(Member& member);
+  // Marks `member` as a TCP connection. Call it for each message of its handshake.
+  void add_relayed_member(Member& member, const exports::Volume& volume);
   // Call it when the header of a write or trim arrives. It may be repeated.
   Admission admit_write(Member& member, TimePoint now);
   // Returns whether `request` would change data that another connection has read since the
   // handshake of `member`, perhaps after its client's death. The connection must then end.
   static bool changes_foreign_read(const Member& member, const Request& request);
+  // Returns likewise whether `request` would change data although another host has had the lease.
+  static bool changes_data_after_standby(const Member& member, const Request& request,
+                                         const exports::Volume& volume);
   // Call it when the volume has accepted `request`.
   void record_submission(const Member& member, const Request& request);
 

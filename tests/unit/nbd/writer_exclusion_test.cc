@@ -181,6 +181,21 @@ TEST_F(WriterExclusionTest, DeferredWriteDoesNotFollowARead) {
   expect_exclusion(dead_client);
 }
 
+TEST_F(WriterExclusionTest, DeferredWriteOfAnExcludedConnectionDoesNotFollowARead) {
+  Channel& dead_client = connect_tcp_client();
+  Channel& successor = connect_client(disk_);
+  disk_.volume.has_lease = false;
+  EXPECT_EQ(run_request(successor, kRead), std::nullopt);
+  EXPECT_EQ(run_request(dead_client, kWrite), std::nullopt);
+  connect_tcp_client();  // It excludes the next write, while the volume still refuses the first.
+  EXPECT_EQ(run_request(dead_client, kWrite), std::nullopt);
+  advance_time(WriterExclusion::kWaitTimeout);
+  disk_.volume.has_lease = true;
+  advance_time(10ms);
+  EXPECT_THAT(take_errors(successor, kBlockBytes), ElementsAre(0));
+  expect_exclusion(dead_client);
+}
+
 TEST_F(WriterExclusionTest, ReadIsFoundAmongManyRanges) {
   constexpr std::uint64_t kStrideBytes = 2 * kBlockBytes;
   for (const std::uint64_t range_count : {300, 3000}) {
