@@ -41,6 +41,11 @@ until the effect log is durable. One rule remains: without a complete effect log
 a busy virtual machine, measured for the append alone. Running copies start again. Nine pending resizes of empty volumes were granted, after their
 moves, 1.0 s after the restore had finished. An increase that needs no move is pending until the leader has a plan without other writes.
 
+**What remains.** A model that tested the fix lost a controller's logs, so that `finish-restore` needed `--allow-incomplete-logs`, while the holder was paused. The
+resize was granted, no command warned, the cluster was healthy, and a fill of the volume failed with `ENOSPC`. In another run, the rebalancer had moved the replica
+after 15 s, and the fill succeeded. `keel controller restore` now names the volumes with a pending resize. It does so also with logs that seem complete, because only
+`finish-restore` learns that they are not.
+
 **Tests.** `RestoreTest.PendingResizeIsNotGranted`, `PendingReservationIsGrantedOnlyAfterItsMoves`, `PendingResizeRestoreTest` and
 `test_restore_pending_resize.py`. `SharedStoreResizeRestoreTest` has the two regressions.
 

@@ -38,7 +38,11 @@ def test_restored_volume_grows_only_after_it_has_left_a_small_store(start_cluste
     assert (status, volume["size_bytes"]) == (200, 8 * MIB)
     if is_in_backup:
         operator.run_controller("backup")
-    operator.restore_and_finish()
+    operator.lose_database()
+    assert 'resize is pending for 1 volumes, including "data"' in operator.run_restore().stderr
+    cluster.run_dev("start", "controller-0")
+    operator.wait_for_restore_status(unreported_node_count=0)
+    cluster.run_keel("cluster", "finish-restore")
     cluster.run_dev("resume", "agent")
 
     wait_until(lambda: operator.get_volumes()["data"]["size_bytes"] == PENDING_BYTES,

@@ -110,6 +110,16 @@ std::vector<std::string> list_warnings(const AuditReplayResult& replay, absl::Ti
   return warnings;
 }
 
+std::vector<std::string> list_pending_resizes(const Records& records) {
+  std::vector<std::string> names;
+  for (const auto& [key, record] : records) {
+    const auto* volume = std::get_if<VolumeRecord>(&record);
+    if (volume != nullptr && volume->get_granted_allocation().size_bytes < volume->size_bytes)
+      names.push_back(api::format_volume_name(volume->tenant, volume->name));
+  }
+  return names;
+}
+
 // Throws Error if a record has an unknown version, or a key that the controller cannot unwrap. The
 // result lacks the base_revision.
 std::pair<Records, RestoreRecord> prepare_records(const ControllerConfig& config,
@@ -146,6 +156,15 @@ std::pair<Records, RestoreRecord> prepare_records(const ControllerConfig& config
     warnings.emplace_back(
         "Volumes need an earlier line of cluster_keys_file. Run `keel cluster rotate-key` before "
         "you delete it.");
+  }
+  if (const auto names = list_pending_resizes(prepared); !names.empty()) {
+    constexpr std::size_t kNameCountMax = 10;
+    warnings.push_back(fmt::format(
+        "A resize is pending for {} volumes, including {}. With incomplete logs it may be granted "
+        "without its moves, and writes can then fail with ENOSPC until the rebalancer has made "
+        "them.",
+        names.size(),
+        fmt::join(std::span{names}.first(std::min(names.size(), kNameCountMax)), ", ")));
   }
   return {std::move(prepared), std::move(restore)};
 }
