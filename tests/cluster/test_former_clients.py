@@ -3,16 +3,16 @@
 import json
 import os
 import resource
-import subprocess
 import select
+import socket
+import subprocess
 import sys
 import time
 from pathlib import Path
 
 import pytest
 
-from checked_disk import create_filled_volume
-from checked_disk import CheckedDisk
+from checked_disk import CheckedDisk, create_filled_volume
 from harness import KEEL_BINARY, wait_until
 
 CLIENT_SCRIPT = """
@@ -32,6 +32,15 @@ if sys.argv[1].endswith(".vblk"):
 assert connection.recv(1)
 os.kill(int(sys.argv[2]), signal.SIGKILL)
 print("killed", flush=True)
+signal.pause()
+"""
+# Opens as many connections as an export keeps waiting for their record.
+MANY_CONNECTIONS_SCRIPT = """
+import signal, socket, sys
+connections = [socket.socket(socket.AF_UNIX) for _ in range(128)]
+for connection in connections:
+    connection.connect(sys.argv[1])
+print("connected", flush=True)
 signal.pause()
 """
 # Connects at one line of its input, and disconnects at the next.
@@ -287,6 +296,27 @@ def test_new_client_waits_while_no_directory_records_it(cluster, start_process):
     assert CheckedDisk(cluster.attach_volume("data", "--read-only-uri")).read_range(0, 1) == b"\0"
     fallback_path.unlink()
     assert client.stdout.readline()
+
+
+@pytest.mark.xfail(reason="unrecorded connections fill the listener's queue",
+                   raises=TimeoutError, strict=True)
+def test_recorded_client_overtakes_many_unrecorded_connections(cluster, start_process):
+    cluster.create_volume("data", "1MiB")
+    uri = cluster.attach_volume("data")
+    path = uri.rpartition("=")[2]
+    recorded_client = CheckedDisk(uri)
+    client_directory = cluster.directory / "agent/state/clients"
+    client_directory.rename(client_directory.with_name("former-clients"))
+    for obstacle_path in client_directory, Path(path).parent / "state-fallback":
+        obstacle_path.touch()
+    client = start_process(sys.executable, "-c", MANY_CONNECTIONS_SCRIPT, path,
+                           stdout=subprocess.PIPE)
+    assert client.stdout.readline()
+    recorded_client.verify_volume()
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.connect(path)
+        connection.settimeout(5)
+        assert connection.recv(1)
 
 
 def test_forced_detach_is_refused_while_no_directory_records_its_clients(cluster, start_client):
