@@ -12,7 +12,7 @@ namespace keel::store {
 
 // The default size of the map cache. With the bitmaps and the backlogs, a store then takes about
 // 1 GiB for each TiB of data.
-inline constexpr std::uint64_t kCacheBytesPerLeaf = 880;
+inline constexpr std::uint64_t kCacheBytesPerLeaf = 840;
 // The backlogs' target size. A leaf is merged with twice as many updates.
 inline constexpr std::uint64_t kBacklogEntryCountPerPage = 3;
 // Bounds the memory and the recovery time if the maps are sparse, or have many snapshots.
