@@ -76,12 +76,16 @@ No two versions were timed alternately.
 | The pace, together with huge pages: batched writes a second | 0.5 | 177,000 | 314,000 |
 | Runs from the whole device: requests for a sequential MiB | 1, then 0.5 | 172 | 27 |
 | Reading ahead: changes listed a second, from leaves | 1, then 0.5 | 21,000 | 150,000 |
-| Radix sort, claims by address range, consecutive journal pages, `popcnt`: restart | 1; 8 | 1.0; 11.2 s | 0.61; 5.3 to 6.4 s |
+| Radix sort, claims by address range, consecutive journal pages, `popcnt`: restart | 1; 8 | 1.0; 11.2 s | 0.61; 4.9 to 6.4 s |
 | All steps, without huge pages: blocks, lone; batched; writes a second | 8 | 4.66; 3.22; 18,400 | 2.20; 1.23; 197,000 to 256,000 |
-| All steps: CPU time of a uniform read; restart | 8 | 7.1 µs; 0.86 s | 9.4 µs; 5.3 to 6.4 s |
+| All steps: CPU time of a uniform read; restart | 8 | 7.1 µs; 0.86 s | 9.4 µs; 4.9 to 6.4 s |
 
 At 177,000 writes a second, the CPU was half idle. The write delay counted all leaves of the running checkpoint until its end, so writers
 paused while it ran at its slowest pace. The count now falls as leaves are merged, and the pace rises with the deferred updates.
+
+With a snapshot of every volume, a lone write at 8 TiB took 2.21 blocks while the forks waited, and 2.31 blocks and 28 µs of CPU time
+while they copied their leaves, each with 256 share counts. A restart then took 8.0 s. The store had 1,425 MiB a TiB, because the cache
+followed the count of map pages, which snapshots double. It now follows the data; that was not measured again.
 
 Deleting the snapshots of all members and merging all updates took 242 s at 8 TiB, and freed 175,000 blocks a second. Its effect on
 neighbors was not measured.
@@ -95,6 +99,7 @@ neighbors was not measured.
   3.1 GiB a TiB instead of 2.3.
 - **Restart** reads about 1.7 GB and sorts 25 million entries on one core, so it doubles at 16 TiB. Backlogs could load lazily by member.
 - **Listing** merged changes that each have their own leaf is bound by the device, whose 16 channels read 200,000 pages a second.
+  It reached 150,000 at 512 GiB, but only 64,000 at 8 TiB, where few leaves of a parent page had a change: reading ahead stops at its end.
 - **Long checkpoints.** A repair in a waiting fork, and an import, have their base merged at once. Deferring repairs needs a flag in the
   slot, and an import could wait for the round-robin merge.
 - Witnesses defer nothing, because they drop versions by rewriting their trees.

@@ -23,8 +23,13 @@ struct Components {
               std::min(options.map_cache_bytes_max,
                        io_queue.get_block_count_limit() * kCacheBytesPerLeaf / kLeafEntryCount)) {}
 
-  // Has the map cache follow the size of the maps.
-  void resize_cache() { cache.resize(allocator.get_map_page_count() * kCacheBytesPerLeaf); }
+  // Has the map cache follow the size of the data. Snapshots and sparse maps have more leaves.
+  void resize_cache() {
+    const StoreUsage usage = allocator.get_usage();
+    const std::uint64_t block_count = usage.capacity_block_count - usage.free_block_count;
+    cache.resize(std::min(allocator.get_map_page_count(), block_count / kLeafEntryCount) *
+                 kCacheBytesPerLeaf);
+  }
 
   // Drops one reference to the page of `subtree`, which becomes garbage if that was the last.
   void release_subtree(const Subtree& subtree) {

@@ -26,7 +26,7 @@ struct StoreOptions {
 
   std::uint64_t log_bytes = std::uint64_t{16} << 20;  // Of a new store. It grows with the device.
   std::uint64_t map_cache_bytes = std::uint64_t{256} << 20;  // A bound, not preallocated.
-  // If this is more, the cache grows with the maps up to this size. See kCacheBytesPerLeaf.
+  // If this is more, the cache grows with the data up to this size. See kCacheBytesPerLeaf.
   std::uint64_t map_cache_bytes_max = 0;
   // A checkpoint that dirties fewer leaves, or pages of reference counts, writes them all instead
   // of journaling their changes. At least 1. The backlogs' minimum size and merge rates follow it.

@@ -297,15 +297,15 @@ TEST_F(StoreTest, ListReadsLeavesInParallel) {
   EXPECT_LT(get_statistics().read_block_count - read_count, 2030);
 }
 
-TEST_F(StoreTest, CacheGrowsWithTheMapsUpToItsBound) {
+TEST_F(StoreTest, CacheGrowsWithTheDataUpToItsBound) {
   for (const std::uint64_t bytes_max : {std::uint64_t{0}, 64 * kMebibyte}) {
-    open({0, 4096 * kMebibyte}, {.new_store_id = StoreId{1},
-                                 .map_cache_bytes = 64 << 10,
+    open({0, 1024 * kMebibyte}, {.new_store_id = StoreId{1},
+                                 .map_cache_bytes = 16 << 10,
                                  .map_cache_bytes_max = bytes_max});
-    for (std::uint64_t leaf = 0; leaf < 2000; ++leaf) ASSERT_TRUE(write(leaf * 256));
+    for (std::uint64_t block = 0; block < 32'768; block += 16) ASSERT_TRUE(write(block, 16));
     checkpoint_and_reopen();
-    count_page_misses(1, 300);
-    EXPECT_EQ(count_page_misses(1, 300) == 0, bytes_max > 0);
+    count_page_misses(1, 12);
+    EXPECT_EQ(count_page_misses(1, 12) == 0, bytes_max > 0);
   }
 }
 
