@@ -24,8 +24,8 @@ Closing the new connection instead would fail a guest's start for a fault that m
 **Cost of the second fix.** None while a directory works, since the record already preceded the service. While the state directory hangs, no client connects to a writable
 export of that host and no vhost-user-blk guest migrates away. Connected clients and the read-only URIs are not affected.
 
-**What remains.** Once 128 connections of one export wait for their record, a recorded client no longer overtakes them, and the core spins on the readable listener.
-The expected failure is `test_recorded_client_overtakes_many_unrecorded_connections`.
+A model that tested this fix found that a recorded client no longer overtook once 128 connections of one export waited for their record. A further connection now closes the
+oldest whose record has failed (`test_recorded_client_overtakes_many_unrecorded_connections`). Behind a hung directory, it stays in the backlog, and the core keeps polling that listener.
 
 **Tests.** `test_client_is_known_after_a_crash_although_the_state_directory_refused_its_record`, `AgentTest.HandoverSurvivesARestartAlthoughItsSaveFailed` and
 `test_handover_proceeds_if_its_record_cannot_be_saved`. The second fix has `test_client_is_known_after_a_crash_although_the_state_directory_hung`, `test_new_client_waits_while_no_directory_records_it`,

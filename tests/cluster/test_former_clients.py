@@ -298,8 +298,6 @@ def test_new_client_waits_while_no_directory_records_it(cluster, start_process):
     assert client.stdout.readline()
 
 
-@pytest.mark.xfail(reason="unrecorded connections fill the listener's queue",
-                   raises=TimeoutError, strict=True)
 def test_recorded_client_overtakes_many_unrecorded_connections(cluster, start_process):
     cluster.create_volume("data", "1MiB")
     uri = cluster.attach_volume("data")

@@ -44,16 +44,21 @@ void RecordingListener::set_observer(io::SocketObserver& observer) {
 }
 
 std::unique_ptr<io::Socket> RecordingListener::accept() {
-  const auto connection = find_recorded_connection();
+  const auto connection = find_connection(PendingConnection::State::kRecorded);
   if (connection == connections_.end()) {
-    if (connections_.size() == kPendingCountMax) return nullptr;
-    if (std::unique_ptr<io::Socket> socket = listener_->accept())
+    const bool is_full = connections_.size() == kPendingCountMax;
+    const auto failed = find_connection(PendingConnection::State::kFailed);
+    if (is_full && failed == connections_.end()) return nullptr;
+    if (std::unique_ptr<io::Socket> socket = listener_->accept()) {
+      if (is_full) connections_.erase(failed);
       add_connection(reactor::Reactor::release_socket(std::move(socket)));
+    }
     return nullptr;
   }
   std::unique_ptr<io::Socket> socket = reactor_.adopt_socket(std::move(connection->descriptor));
   connections_.erase(connection);
-  if (find_recorded_connection() != connections_.end()) observer_->on_readable();
+  if (find_connection(PendingConnection::State::kRecorded) != connections_.end())
+    observer_->on_readable();
   return socket;
 }
 
@@ -89,10 +94,9 @@ void RecordingListener::repeat_failed_recordings() {
     if (connection.state == PendingConnection::State::kFailed) start_recording(connection);
 }
 
-std::list<RecordingListener::PendingConnection>::iterator
-RecordingListener::find_recorded_connection() {
-  return std::ranges::find(connections_, PendingConnection::State::kRecorded,
-                           &PendingConnection::state);
+std::list<RecordingListener::PendingConnection>::iterator RecordingListener::find_connection(
+    PendingConnection::State state) {
+  return std::ranges::find(connections_, state, &PendingConnection::state);
 }
 
 }  // namespace keel::agent

@@ -33,7 +33,8 @@ class ClientRecorder {
 class RecordingListener final : public io::Listener {
  public:
   static constexpr Duration kRetryDelay = 1s;  // After the record has failed.
-  // Further connections wait in the socket's backlog.
+  // A further connection closes the oldest whose record has failed, or waits in the socket's
+  // backlog.
   static constexpr std::size_t kPendingCountMax = 128;
 
   // `reactor` must outlive `recorder`, and all references must outlive the listener.
@@ -56,7 +57,7 @@ class RecordingListener final : public io::Listener {
   void start_recording(PendingConnection& connection);
   void finish_recording(PendingConnection& connection, bool is_recorded);
   void repeat_failed_recordings();
-  std::list<PendingConnection>::iterator find_recorded_connection();
+  std::list<PendingConnection>::iterator find_connection(PendingConnection::State state);
 
   reactor::Reactor& reactor_;
   TimerQueue& timers_;
