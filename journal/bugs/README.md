@@ -96,6 +96,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A new attach let the clients of a fenced export back in](interrupted-attach-revives-fenced-client.md)
 - [A joint view confined a client that paces](joint-view-confines-pacing-client.md)
 - [Known damage was forgotten, and was not repaired in clones](known-damage-is-forgotten.md)
+- [A crash forgot the later damage of a corrupt member](crash-forgets-later-damage.md)
 - [A controller could not load its records from an older etcd](large-page-blocks-controller-start.md)
 - [Neighbors' large reads took a skewed volume's reservation](large-reads-take-shifted-reservation.md)
 - [A large vhost-user-blk write waited for other volumes](large-vhost-write-waits-for-stalled-volumes.md)

@@ -80,5 +80,5 @@ The first version of the simulated test compared the clocks of two hosts, and me
 
 ## What remains
 
-- A crash within a heartbeat interval and a checkpoint of a read that finds a member's first damage still forgets it. Damage that a sync or a checkpoint stores is never forgotten.
+- A crash within a heartbeat interval and a checkpoint of a read that finds damage still forgets it; for a member's later damage, [a second more](crash-forgets-later-damage.md). Damage that a sync or a checkpoint stores is never forgotten.
 - Damage that a repair is the first to find, inside a closed gap, is not reported to relatives. Those that share the rest have had the same gaps closed.

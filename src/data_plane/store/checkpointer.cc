@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <tuple>
 
 #include "data_plane/store/codec.h"
 #include "data_plane/store/metadata_writer.h"
@@ -23,6 +24,16 @@ constexpr unsigned kGarbageBatchCountMax = 512;
 constexpr std::size_t kFreeBatchSize = 64;
 // Somewhat more than this many deferred updates share the write of a leaf.
 constexpr std::uint64_t kDeferredLeafCountPerWrite = 4;
+
+// Whether one of the ascending `ranges` includes all blocks of `range`.
+bool is_covered(const CorruptRange& range, std::span<const CorruptRange> ranges) {
+  const auto get_key = [](const CorruptRange& entry) {
+    return std::tuple{entry.member_id, entry.kind, entry.first_block + entry.block_count};
+  };
+  const auto found = std::ranges::lower_bound(ranges, get_key(range), {}, get_key);
+  return found != ranges.end() && found->member_id == range.member_id &&
+         found->kind == range.kind && found->first_block <= range.first_block;
+}
 
 }  // namespace
 
@@ -98,13 +109,19 @@ void Checkpointer::set_corrupt_ranges(std::vector<CorruptRange> ranges) {
       has_new_corrupt_member_ |= !std::ranges::binary_search(store_.corrupt_ranges, range.member_id,
                                                              {}, &CorruptRange::member_id);
     }
+    has_new_corrupt_block_ |= !std::ranges::all_of(ranges, [this](const CorruptRange& range) {
+      return is_covered(range, store_.corrupt_ranges);
+    });
     store_.corrupt_ranges = std::move(ranges);
     schedule();
   }
   // Continuous writes postpone a scheduled checkpoint. One that starts during a read outage might
   // discard map pages, so the list is no reason to start it then.
-  if (has_new_corrupt_member_ && !store_.io_queue.has_recent_temporary_error())
-    request_checkpoint();
+  if (store_.io_queue.has_recent_temporary_error()) return;
+  if (has_new_corrupt_member_) request_checkpoint();
+  // The delay bounds the rate of checkpoints while the scrubber finds one block after another.
+  if (has_new_corrupt_block_)
+    garbage_deadline_ = std::min(garbage_deadline_, store_.io_queue.get_time() + kCheckpointDelay);
 }
 
 void Checkpointer::import_blocks(ImportOperation& operation) {
@@ -267,7 +284,7 @@ Task Checkpointer::write_root(StoreState state) {
   co_await backlog_updater_.encode_backlogs(chain_bytes_);
   append_bytes(chain_bytes_, get_object_bytes(store_.scrub_position));
   append_bytes(chain_bytes_, std::as_bytes(std::span{store_.corrupt_ranges}));
-  has_new_corrupt_member_ = false;
+  has_new_corrupt_member_ = has_new_corrupt_block_ = false;
   co_await write_chain(store_, chain_bytes_, store_.root_chain);
 }
 

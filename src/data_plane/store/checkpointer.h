@@ -60,8 +60,9 @@ class Checkpointer {
   std::uint64_t frozen_leaf_count_ = 0;  // estimate_leaf_writes() while the checkpoint merges them.
   bool is_reclaiming_ = false;           // The next checkpoint is CheckpointMode::kComplete.
   bool is_scheduled_ = false;
-  // store_.corrupt_ranges has gained a member since a checkpoint last wrote it.
+  // store_.corrupt_ranges has gained a member, or a block, since a checkpoint last wrote it.
   bool has_new_corrupt_member_ = false;
+  bool has_new_corrupt_block_ = false;
   TimePoint start_time_;  // Of the last checkpoint.
   TimePoint idle_deadline_ = kNever;
   TimePoint garbage_deadline_ = kNever;

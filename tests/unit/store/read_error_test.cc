@@ -246,7 +246,7 @@ class CorruptRangesTest : public UnreadablePagesTest {
   }
 
   std::uint64_t sequence_ = 1;
-  const std::vector<CorruptRange> ranges_{
+  std::vector<CorruptRange> ranges_{
       {.member_id = MemberId{1}, .first_block = 7, .block_count = 1, .kind = DamageKind::kCorrupt},
       {.member_id = MemberId{2}, .block_count = kStripeBlockCountMax}};
 };
@@ -255,6 +255,23 @@ TEST_F(CorruptRangesTest, NewMemberIsSavedAtOnce) {
   run_commits(500ms);
   ASSERT_EQ(driver_.reopen(), StoreStatus::kReady);
   EXPECT_EQ(driver_.get_store().get_corrupt_ranges(), ranges_);
+}
+
+TEST_F(CorruptRangesTest, NewBlockOfAListedMemberIsSavedDuringContinuousCommits) {
+  run_commits(500ms);
+  ++ranges_.front().block_count;
+  run_commits(2s);
+  ASSERT_EQ(driver_.reopen(), StoreStatus::kReady);
+  EXPECT_EQ(driver_.get_store().get_corrupt_ranges(), ranges_);
+}
+
+TEST_F(CorruptRangesTest, RepairedBlockStartsNoCheckpoint) {
+  run_commits(3s);
+  const std::vector<CorruptRange> saved_ranges = ranges_;
+  --ranges_.back().block_count;
+  run_commits(2s);
+  ASSERT_EQ(driver_.reopen(), StoreStatus::kReady);
+  EXPECT_EQ(driver_.get_store().get_corrupt_ranges(), saved_ranges);
 }
 
 TEST_F(CorruptRangesTest, TemporaryReadErrorPostponesTheCheckpoint) {
