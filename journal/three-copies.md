@@ -50,6 +50,10 @@ lost it and the third is absent.
 A first version dropped an unreadable write as soon as too few members could have it. With four promises that is wrong if one of them has
 lost the write silently, so an absent member is awaited unless all others are confirmed. Reasoning found this, and no seed did.
 
+A stripe's record keeps 8 abandoned members, and a ninth replaced the latest. A takeover that needs two then waited for ever, because
+each of its entries replaced the other. That took five takeovers in a row without the same two members, and showed in 2 seeds after the first 39,000
+had passed. The record now drops an entry that is neither a member's first nor needed by the latest takeover.
+
 ## Admission
 
 A store books what it takes over when the worst failure domain fails. For two domains, the exact figure needs a table of all pairs.
@@ -68,7 +72,7 @@ with two copies, which would have discarded the newer writes of a surviving witn
 ## Tests
 
 `keel_simulator --copies 3` has five to seven nodes. It injects 60% of its faults in pairs, lets two nodes lose data, and checks the
-service with two nodes down. 39,000 seeds passed without a change to the protocol, which was a surprise, so the mutations of
+service with two nodes down. The first 39,000 seeds passed without a change to the protocol, which was a surprise, so the mutations of
 `three_copies.toml` matter. The first seed that detects
 each is 1 for two promises, 9 for two acknowledgements, 15 for `delta_base` at two replicas, 40 for two read confirmations, and 436 for a
 witness that joins without a sync.

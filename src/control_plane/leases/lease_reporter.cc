@@ -13,7 +13,7 @@ namespace {
 // A controller keeps I/O totals in memory before it writes them, and loses them if it restarts.
 constexpr Duration kIoTotalsRepeatInterval = 10s;
 
-// A claim or an answer takes about 1.3 KiB for each stripe, so this limit keeps both near 5 MiB.
+// A claim or an answer takes about 1.7 KiB for each stripe, so this limit keeps both near 7 MiB.
 constexpr std::size_t kBatchStripeCountMax = 4096;
 static_assert(kBatchStripeCountMax <= api::kBatchReportCountMax);
 // A claim may take a transaction of its own, and all of a batch must end within the timeout.

@@ -1,4 +1,5 @@
 #include "control_plane/controller/logic/metering/usage_report.h"
+#include "control_plane/controller/logic/repair/absent_members.h"
 #include "control_plane/controller/logic/volumes/volume_update.h"
 #include "unit/controller_logic/planner_fixture.h"
 
@@ -135,6 +136,20 @@ TEST_F(ThreeCopiesTest, TwoLostMembersAreRebuiltAndAThirdMakesTheStripeUnavailab
   EXPECT_EQ(get_status().degraded_stripe_count, 1);
   repair_until(
       [&] { return get_context().list_live_slots(get_stripe()) == kThreeCopies.get_members(); });
+}
+
+TEST_F(ThreeCopiesTest, RecordKeepsBothAbandonedMembersOfTheFirstAndTheLatestTakeover) {
+  StripeRecord stripe = make_stripe(kThreeCopies);
+  const auto list_absences = [](std::uint32_t epoch) {
+    return std::array<wire::AbsentMember, 2>{
+        {{MemberId{1}, LeaseEpoch{epoch}}, {MemberId{2}, LeaseEpoch{epoch}}}};
+  };
+  for (std::uint32_t epoch = 1; epoch <= 20; ++epoch) {
+    add_abandoned_members(list_absences(epoch), stripe);
+    EXPECT_THAT(stripe.abandoned_members, testing::IsSupersetOf(list_absences(1)));
+    EXPECT_THAT(stripe.abandoned_members, testing::IsSupersetOf(list_absences(epoch)));
+  }
+  EXPECT_EQ(stripe.abandoned_members.size(), 8);
 }
 
 TEST_F(ThreeCopiesTest, OneMemberAtATimeIsInMaintenance) {

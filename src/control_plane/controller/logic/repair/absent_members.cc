@@ -32,6 +32,20 @@ bool is_provably_unwritten(const ClusterState& state, const StripeRecord& stripe
   return true;
 }
 
+// Makes room for `added`. The first takeover of an absence is the one that may have left writes
+// out, and the takeover of `added` may need another member's entry too.
+void drop_abandoned_member(std::vector<wire::AbsentMember>& members,
+                           const wire::AbsentMember& added) {
+  const auto is_dispensable = [&](const wire::AbsentMember& entry) {
+    const bool is_first =
+        &*std::ranges::find(members, entry.member_id, &wire::AbsentMember::member_id) == &entry;
+    return !is_first &&
+           (entry.lease_epoch != added.lease_epoch || entry.member_id == added.member_id);
+  };
+  const auto entry = std::find_if(members.rbegin(), members.rend(), is_dispensable);
+  members.erase(std::prev(entry == members.rend() ? members.end() : entry.base()));
+}
+
 }  // namespace
 
 void record_initial_generations(const ClusterState& state, VolumeRecord& volume) {
@@ -59,8 +73,7 @@ void add_abandoned_members(std::span<const wire::AbsentMember> absences, StripeR
   std::vector<wire::AbsentMember>& members = stripe.abandoned_members;
   for (const wire::AbsentMember& absence : absences) {
     if (std::ranges::count(members, absence) > 0) continue;
-    // The first takeover of an absence is the one that may have left writes out.
-    if (members.size() >= kAbandonedMemberCountMax) members.pop_back();
+    if (members.size() >= kAbandonedMemberCountMax) drop_abandoned_member(members, absence);
     members.push_back(absence);
   }
 }
