@@ -77,6 +77,20 @@ service with two nodes down. The first 39,000 seeds passed without a change to t
 each is 1 for two promises, 9 for two acknowledgements, 15 for `delta_base` at two replicas, 40 for two read confirmations, and 436 for a
 witness that joins without a sync.
 
+## Latency
+
+`bench/scenarios/copies.toml` ran three times on five nodes with `--media ram --device-profile nvme --polling block`. Other work kept the
+machine's 32 cores at a load of about 40, so only the medians mean anything, and no p99 budget could be judged.
+
+| At 1,000 IOPS each | Two copies | Three copies | Ratio |
+|---|---|---|---|
+| Write p50, µs | 313, 297, 297 | 383, 362, 362 | 1.22 in each run; the target is 1.2 |
+| Read p50, µs | 367, 354, 338 | 395, 379, 354 | 1.05 to 1.08 |
+| Longest stall while two nodes are killed together and restarted, ms | | 4.5, 14.6, 7.5 | |
+
+With blocking shards, each further member adds a wake-up. The measurement has to be repeated with polling shards on a quiet machine.
+Alternating phases were tried first, and gave ratios from 1.1 to 3.2, so the scenario runs both volumes at the same time.
+
 ## The risk of loss
 
 With 3,200 disks that fail independently at a rate of 1% a year, 32 are lost a year, and each leaves its stripes exposed for 68 minutes.
