@@ -79,14 +79,31 @@ worst p99 ÷ the budget of 2 ms.
 | One flush for each poll of the shard | 0.2 | 1.5 | 2.6 | 4.8 | 39 | 70, the last step | 63; 65 |
 | AF_XDP | | 1.4 | 1.8 | 3.1 | 40 | 87 | 74; 91 |
 
-Keel exceeds the first bare rate because requests share packets once they queue. One flush for each poll changed nothing that
-these runs can show, so the shard still flushes each datagram.
+Keel exceeds the first bare rate because requests share packets once they queue. A second series, after the shard's short path:
+
+| kIOPS a core | 30 | 40 | 50 | 60 | Highest rate | Bare |
+|---|---|---|---|---|---|---|
+| Kernel UDP | 0.21 | 0.85 | | | 70, the last step | 74; 72 |
+| AF_XDP | 0.30 | 2.2 | 2.5 | 2.8 | 78 | 78; 108 |
+| The same, with descending steps from 60 | 0.18 | 0.57 | 1.9 | 459 | 83 | 86; 104 |
+| AF_XDP with NIC cores whose NAPI threads sleep when idle | 0.21 | 0.29 | 1.5 | 2.2 | 81 | 132; 168 |
+| AF_XDP, one flush for each poll | 1.2 | 0.36 | 1.6 | 2.2 | 91 | 86; 107 |
+| The same again | 0.38 | 0.15 | 0.26 | 1.1 | 73 | 74; 78 |
+
+In the descending run, the first three steps, from 60 to 58, missed by 181 to 617 times, and the next two, 57 and 56, by 2.2
+and 2.6. At an MTU of 1,500, bare packets reach 63,000 on kernel UDP, with GSO, and 41,000 to 59,000 on AF_XDP, which has none.
+
+One flush for each poll was better from 40,000 on in both of its AF_XDP runs, and made no difference on kernel UDP. It is not
+in the product yet, because a reply could wait behind a bulk step and the main job has not been run with it.
+[The patch](experiments/flush-once-per-poll.patch) passes the data plane's tests and 200 simulator seeds.
 
 ## What stands in the way
 
-The targets, 55,000 IOPS in budget on kernel UDP and 110,000 on AF_XDP, are missed. The p99 reaches 3 ms at 40,000 on both
-ports, which is half of their highest rate, so the cost of packets is not what breaks the budget first. That cause is not found.
-Beyond it, even bare packets reach only 91,000 on a veth whose sender also pays for the delivery.
+The targets, 55,000 IOPS in budget on kernel UDP and 110,000 on AF_XDP, are missed: the best runs reach 40,000, and
+50,000 with the patch. The p99 passes
+2 ms at about half of the highest rate, on both ports and with NIC cores too, so the cost of packets is not what breaks the
+budget first. The large misses follow the time since the start more than the rate, which suggests the stores' growth; that is
+not confirmed. Beyond it, bare packets reach at most 108,000 on a veth whose sender also pays for the delivery.
 
 On veth, AF_XDP has only copy mode, in which `sendto` builds a socket buffer for each frame. So a shard still makes one system
 call for each flush, and that call is the largest part of the probe's busy time. Another 5% of the samples are interrupts by
