@@ -5,6 +5,7 @@ Each entry is named after the first script or test that showed its bug.
 - [An abandoned request on the source fences the destination](abandoned-source-request-fences-destination.md)
 - [Formatting an added disk recreated a missing store](added-disk-recreates-missing-store.md)
 - [Machines added after an upgrade lacked the cluster's settings](added-machine-lacks-settings-after-upgrade.md)
+- [Two guards counted two members as a majority of five](two-members-count-as-majority-of-five.md)
 - [Two admin tokens revoked each other](admin-tokens-revoke-each-other.md)
 - [A restart removed a dirty bitmap from a snapshot's export](agent-restart-drops-dirty-bitmap.md)
 - [A reconnection during a migration lost the dirty log](agent-restart-loses-dirty-log.md)

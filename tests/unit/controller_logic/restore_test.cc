@@ -694,6 +694,26 @@ TEST_F(RestoreTest, DrainDoesNotWaitForAFormerMemberOfAVerifiedStripe) {
   set_node_state(4, api::NodeState::kRemoved);
 }
 
+// The orphan is a third replica in the failure domain of another, as during a move within a rack.
+TEST_F(RestoreTest, OrphanIsNeededWhileAStripeWithThreeCopiesHasOnlyTwoMembers) {
+  const VolumeId volume_id =
+      create_volume({.name = "b", .size_bytes = kGiB, .stripe_count = 1, .copy_count = 3})
+          .volume_id;
+  add_nodes(1);
+  nodes[5].failure_domain = nodes[0].node_name;
+  advance_time(1s);
+  take_backup();
+  restore_backup();
+  for (const std::size_t node_index : {0, 1, 5}) {
+    add_member(node_index, kReplica, node_index == 5 ? 1 : 2, 20);
+    get_entry(node_index).record.volume_id = volume_id;
+  }
+  finish_restore();
+  ASSERT_EQ(std::ranges::count(get_stripe("b").members, false, &Member::is_lost), 2);
+  ASSERT_EQ(state.get_orphans().count_store_members(nodes[5].stores[0].store_id), 1);
+  EXPECT_ERROR(set_node_state(5, api::NodeState::kRemoved), kConflict, "has orphans");
+}
+
 TEST_F(RestoreTest, AdmissionDoesNotSellTheSpaceOfOrphans) {
   restore_backup();
   for (std::size_t index = 0; index < nodes.size(); ++index) {

@@ -59,6 +59,16 @@ class SnapshotTest : public PlannerTest {
     ASSERT_TRUE(commit_transaction(plan_deletion(name)));
   }
 
+  void rotate_snapshots(std::uint32_t count, const std::string& volume_name = "a") {
+    for (; count > 0; --count) {
+      const std::string name = std::to_string(report_number);
+      request_snapshot(name, volume_name);
+      send_report(make_snapshot_report());
+      ASSERT_TRUE(commit_transaction(plan_snapshot_deletion(
+          get_context(), lease.volume_id, state.get_volume(volume_name).last_snapshot_id)));
+    }
+  }
+
   const VolumeRecord& create_clone(api::CreateVolumeRequest request = {.name = "clone"}) {
     request.origin = "a@first";
     return create_volume(request);
@@ -229,13 +239,6 @@ TEST_F(SnapshotTest, NamesAreUnambiguousAndCountsAreLimited) {
 }
 
 TEST_F(SnapshotTest, RotationStopsUntilTheMembersReceiveItsDeletions) {
-  const auto rotate_snapshots = [&](std::uint32_t count) {
-    for (; count > 0; --count) {
-      const std::string name = std::to_string(report_number);
-      take_snapshot(name);
-      delete_snapshot(name);
-    }
-  };
   const auto members = state.find_volume(lease.volume_id)->stripes[1].members;
   silent_nodes = {get_node_index(members[0].store_id), get_node_index(members[1].store_id)};
   advance_time(60s);
@@ -245,6 +248,21 @@ TEST_F(SnapshotTest, RotationStopsUntilTheMembersReceiveItsDeletions) {
   silent_nodes.erase(silent_nodes.begin());
   advance_time(1s);
   rotate_snapshots(kSnapshotCountMax);
+}
+
+TEST_F(SnapshotTest, RotationWithThreeCopiesStopsOnlyWithoutAMajority) {
+  const auto members =
+      create_volume({.name = "b", .size_bytes = kGiB, .stripe_count = 1, .copy_count = 3})
+          .stripes[0]
+          .members;
+  lease = attach_volume("b");
+  silent_nodes = {get_node_index(members[0].store_id), get_node_index(members[1].store_id)};
+  advance_time(60s);
+  rotate_snapshots(2 * kSnapshotCountMax, "b");
+
+  silent_nodes.insert(get_node_index(members[2].store_id));
+  advance_time(60s);
+  EXPECT_ERROR(rotate_snapshots(kSnapshotCountMax, "b"), kConflict, "3 members of stripe");
 }
 
 TEST_F(SnapshotTest, TenantHasAQuotaAndSeesOnlyItsOwnSnapshots) {
