@@ -98,6 +98,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A joint view confined a client that paces](joint-view-confines-pacing-client.md)
 - [Known damage was forgotten, and was not repaired in clones](known-damage-is-forgotten.md)
 - [A crash forgot the later damage of a corrupt member](crash-forgets-later-damage.md)
+- [A label was changed, or its removal ignored, without an error](label-input-is-changed-or-ignored.md)
 - [A controller could not load its records from an older etcd](large-page-blocks-controller-start.md)
 - [Neighbors' large reads took a skewed volume's reservation](large-reads-take-shifted-reservation.md)
 - [A large vhost-user-blk write waited for other volumes](large-vhost-write-waits-for-stalled-volumes.md)
@@ -106,6 +107,7 @@ Each entry is named after the first script or test that showed its bug.
 - [An error told a host the name of a volume that was not assigned to it](lease-report-leaks-volume-name.md)
 - [An agent at its descriptor limit aborted in libgcrypt](libgcrypt-aborts-at-descriptor-limit.md)
 - [The library crashed its program at exit](library-crashes-at-exit.md)
+- [Another local user passed the NVMe gateway's check of its peer](local-user-passes-nvme-peer-check.md)
 - [Accepted requests waited for seconds instead of getting `busy`](long-waits-without-busy.md)
 - [A lost reply to a heartbeat made a working store count as hung](lost-reply-counts-store-as-hung.md)
 - [A volume could not fail over after a swap whose reply was lost](lost-swap-reply-blocks-failover.md)
@@ -113,6 +115,7 @@ Each entry is named after the first script or test that showed its bug.
 - [Any maintenance silenced the redundancy alert](maintenance-silences-redundancy-alert.md)
 - [A maintenance stalled the volume of a dead holder](maintenance-stalls-volume.md)
 - [Many corrupt blocks stalled reads and rebuilds](many-corrupt-blocks-hang-reads.md)
+- [`keel volume map` reported success for an unusable mapping](map-reports-unusable-device.md)
 - [A migration's source repeated old writes](migrated-source-replays-writes.md)
 - [After a live migration on one TCP export, the guest's writes failed](migration-on-tcp-export-fails-writes.md)
 - [A migration repeated the wrong requests](migration-with-agent-down.md)

@@ -18,8 +18,9 @@ class ConnectError(Exception):
 class Queue:
     """One connection. Its end raises ConnectionError."""
 
-    def __init__(self, address, nqn, host_nqn, queue_id=0, controller_id=0xffff):
-        self.socket = socket.create_connection(address, TIMEOUT_SECONDS)
+    def __init__(self, address, nqn, host_nqn, queue_id=0, controller_id=0xffff, *,
+                 connect=socket.create_connection):
+        self.socket = connect(address, TIMEOUT_SECONDS)
         try:
             self.socket.sendall(struct.pack("<BBBBI120x", 0, 0, 128, 0, 128))
             self.receive_pdu()

@@ -3,19 +3,24 @@
 installation/test_nvme_guest.py has Linux as the host.
 """
 
+import contextlib
+import ctypes
 import ipaddress
 import json
 import os
 import socket
+import threading
 
 import pytest
 
 from harness import MIB, run_command, run_keel, wait_until
 from nvme_host import (
-    INVALID_CONNECT_PARAMETER, OPERATION_DENIED, SUCCESS, WRITE_PROTECTED, ConnectError, Host)
+    INVALID_CONNECT_PARAMETER, OPERATION_DENIED, SUCCESS, WRITE_PROTECTED, ConnectError, Host,
+    Queue)
 
 FIRST_DATA, SECOND_DATA = b"1" * 512, b"2" * 512
 SECOND_HOST = "nqn.2014-08.org.example:second"
+CLONE_NEWNET = 0x40000000
 
 SCENARIO = """
     [[group]]
@@ -77,6 +82,28 @@ def restart_agent(cluster):
     cluster.run_dev("start", "agent")
 
 
+@contextlib.contextmanager
+def act_as_nobody():
+    os.seteuid(65534)
+    try:
+        yield
+    finally:
+        os.seteuid(0)
+
+
+@contextlib.contextmanager
+def enter_new_network_namespace():
+    """Moves this thread and its new processes. Yields a path of the previous namespace."""
+    libc = ctypes.CDLL(None)
+    with open("/proc/thread-self/ns/net") as previous:
+        assert libc.unshare(CLONE_NEWNET) == 0
+        try:
+            run_command("ip", "link", "set", "lo", "up")
+            yield f"/proc/{os.getpid()}/fd/{previous.fileno()}"
+        finally:
+            assert libc.setns(previous.fileno(), CLONE_NEWNET) == 0
+
+
 def test_bench_checks_all_data(cluster, tmp_path):
     (tmp_path / "scenario.toml").write_text(SCENARIO)
     report = cluster.query_json("bench", tmp_path / "scenario.toml", "--interface", "nvme")
@@ -128,16 +155,44 @@ def test_only_the_secret_of_the_current_attachment_connects(cluster):
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
 def test_another_local_user_can_neither_use_the_secret_nor_take_the_port(cluster):
     target = attach_volume(cluster)
-    os.seteuid(65534)
-    try:
-        with pytest.raises(ConnectionError):
-            Host(target)
-    finally:
-        os.seteuid(0)
+    with act_as_nobody(), pytest.raises(ConnectionError):
+        Host(target)
     assert "it belongs to the local user 65534" in wait_until(
         lambda: (log := (cluster.directory / "agent/log").read_text()).count("refused") and log,
         "the agent logs the refusal")
     assert int(target["trsvcid"]) < 1024
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can create a network namespace")
+def test_public_address_serves_other_machines_but_no_other_local_user(exit_stack, start_cluster):
+    def connect_through_device(address, timeout):
+        connection = exit_stack.enter_context(socket.socket())
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"host")
+        connection.settimeout(timeout)
+        connection.connect(address)
+        return connection
+
+    exit_stack.enter_context(enter_new_network_namespace())
+    run_command("ip", "link", "add", "host", "up", "type", "veth", "peer", "name", "remote")
+    run_command("ip", "address", "add", "192.0.2.1/24", "dev", "host")
+    cluster = start_cluster(media="ram")
+    cluster.reconfigure_process("agent", 'nvme_address = "192.0.2.1"')
+    cluster.create_volume("disk", "4MiB")
+    target = attach_volume(cluster)
+    with Host(target) as host:
+        for connect in socket.create_connection, connect_through_device:
+            with act_as_nobody(), pytest.raises(ConnectionError):
+                Queue(("192.0.2.1", int(target["trsvcid"])), target["nqn"], SECOND_HOST,
+                      connect=connect)
+        assert host.write(0, FIRST_DATA) == SUCCESS
+
+    with enter_new_network_namespace() as host_namespace:
+        run_command("nsenter", f"--net={host_namespace}", "ip", "link", "set", "remote", "netns",
+                    threading.get_native_id())
+        run_command("ip", "address", "add", "192.0.2.2/24", "dev", "remote")
+        run_command("ip", "link", "set", "remote", "up")
+        with Host(target, SECOND_HOST) as host:
+            assert host.read(0) == (SUCCESS, FIRST_DATA)
 
 
 def test_replaced_host_cannot_write_or_return_even_after_a_restart(cluster):
@@ -154,6 +209,14 @@ def test_replaced_host_cannot_write_or_return_even_after_a_restart(cluster):
     cluster.detach_volume("disk")
     with Host(attach_volume(cluster)) as first_host:
         assert first_host.read(0) == (SUCCESS, SECOND_DATA)
+
+
+@pytest.mark.xfail(reason="its Connect is refused, so Linux holds its I/O and keeps reconnecting",
+                   raises=ConnectError, strict=True)
+def test_replaced_host_gets_errors(cluster):
+    target = attach_volume(cluster)
+    with Host(target), Host(target, SECOND_HOST), Host(target) as replaced_host:
+        assert replaced_host.read(0) == (OPERATION_DENIED, b"")
 
 
 def test_fenced_host_gets_errors(cluster, run_on_second_host):

@@ -1,5 +1,7 @@
 """Labels, the filters of `keel volume list` and `keel top`, dry runs and tiers."""
 
+import os
+
 from api_client import create_tenant
 from harness import start_load, wait_until
 
@@ -40,6 +42,8 @@ def test_labels_select_volumes_and_outlast_a_rollback_and_a_restart(start_cluste
     assert "KEY=VALUE" in get_error(*update, "--label=team", expected_exit_code=2)
     assert "key has 0 bytes" in get_error(*update, "--label==x")
     assert "value" in get_error(*update, "--label=team=a\nb")
+    assert "UTF-8" in get_error(*update, os.fsdecode(b"--label=team=\xff"))
+    assert 'must not contain "="' in get_error(*update, "--remove-label=team=b")
     assert "at most 32" in get_error(*update, *(f"--label={index}=" for index in range(32)))
     assert "2048" in get_error(*update, *(f"--label={index}={'x' * 255}" for index in range(8)))
     assert get_labels(cluster, "b") == [("team", "b")]
@@ -91,7 +95,8 @@ def test_dry_run_creates_nothing_and_counts_what_fits(start_cluster):
 def test_dry_run_follows_the_quota_and_the_tiers(shared_cluster):
     tenant = create_tenant(shared_cluster, "small", volumes=3)
     tiers = {tier["name"]: tier for tier in tenant.query_json("tier", "list")}
-    assert "premium" in tenant.run_keel("tier", "list").stdout
+    rows = [line.split()[:2] for line in tenant.run_keel("tier", "list").stdout.splitlines()]
+    assert rows[0] == ["NAME", "COPIES"] and ["premium", "2"] in rows
     arguments = "volume", "create", "a", "--size=1MiB", "--dry-run"
     preview = tenant.query_json(*arguments)
     assert preview["qos"] == tiers[preview["tier"]]["qos"]

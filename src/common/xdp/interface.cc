@@ -1,8 +1,6 @@
 #include "common/xdp/interface.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
-#include <ifaddrs.h>
 #include <net/if.h>
 #include <net/if_arp.h>
 #include <sys/ioctl.h>
@@ -10,26 +8,14 @@
 #include <system_error>
 
 #include "common/reactor/file_descriptor.h"
-#include "common/reactor/socket_address.h"
+#include "common/reactor/interface_name.h"
 #include "keel/status.h"
 
 namespace keel::xdp {
 namespace {
 
-std::string find_interface_name(const Endpoint& endpoint) {
-  ifaddrs* list = nullptr;
-  if (getifaddrs(&list) != 0) reactor::throw_system_error("list", "the network interfaces");
-  const absl::Cleanup free_list = [list] { freeifaddrs(list); };
-  const int family = endpoint.is_ipv4() ? AF_INET : AF_INET6;
-  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != family) continue;
-    reactor::IpSocketAddress address{};
-    std::memcpy(&address, entry->ifa_addr,
-                family == AF_INET ? sizeof address.ipv4 : sizeof address.ipv6);
-    if (reactor::make_endpoint(address).address != endpoint.address) continue;
-    const std::string label = entry->ifa_name;  // That of an alias is "eth0:1".
-    return label.substr(0, label.find(':'));
-  }
+std::string get_interface_name(const Endpoint& endpoint) {
+  if (const auto name = reactor::find_interface_name(endpoint)) return *name;
   throw Error(StatusCode::kInvalidArgument,
               fmt::format("cannot use AF_XDP for {}: no network interface has this address",
                           format_address(endpoint)));
@@ -47,7 +33,7 @@ ifreq query_interface(const std::string& name, unsigned long request) {
 }  // namespace
 
 Interface find_interface(const Endpoint& endpoint) {
-  Interface interface = {.name = find_interface_name(endpoint)};
+  Interface interface = {.name = get_interface_name(endpoint)};
   const sockaddr hardware_address = query_interface(interface.name, SIOCGIFHWADDR).ifr_hwaddr;
   if (hardware_address.sa_family != ARPHRD_ETHER) {
     throw Error(StatusCode::kInvalidArgument,

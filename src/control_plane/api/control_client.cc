@@ -93,6 +93,14 @@ std::multimap<std::string, std::string> add_node(std::multimap<std::string, std:
   return query;
 }
 
+// The encoding of a request would replace invalid UTF-8, so the controller could not reject it.
+void validate_labels(std::span<const Label> labels) {
+  for (const Label& label : labels) {
+    validate_name("a label's key", label.key);
+    if (!label.value.empty()) validate_name("a label's value", label.value);
+  }
+}
+
 }  // namespace
 
 class ControlClient::Transport {
@@ -304,17 +312,20 @@ std::vector<Tier> ControlClient::list_tiers() {
 
 VolumeInfo ControlClient::create_volume(CreateVolumeRequest request) {
   validate_name("volume name", request.name);
+  validate_labels(request.labels);
   if (!request.request_id) request.request_id = generate_request_id();
   return transport_->post_json<VolumeInfo>(kVolumesPath, request);
 }
 
 CreationPreview ControlClient::preview_creation(const CreateVolumeRequest& request) {
   validate_name("volume name", request.name);
+  validate_labels(request.labels);
   return transport_->post_json<CreationPreview>(kPreviewPath, request);
 }
 
 VolumeInfo ControlClient::update_volume(UpdateVolumeRequest request) {
   validate_name("volume name", request.name);
+  validate_labels(request.labels);
   if (!request.request_id) request.request_id = generate_request_id();
   if (!request.volume_id) request.volume_id = get_volume(request.name).volume_id;
   return transport_->post_json<VolumeInfo>(kUpdatePath, request);

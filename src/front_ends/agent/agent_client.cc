@@ -77,6 +77,7 @@ void to_json(nlohmann::json& json, const AttachmentInfo& info) {
           {"read_only_uri", info.read_only_uri},
           {"serial_number", info.serial_number},
           {"size_bytes", info.size_bytes},
+          {"is_read_only", info.is_read_only},
           {"state", to_string(info.state)},
           {"core_index", info.core_index},
           {"connection_count", info.connection_count},
@@ -91,6 +92,7 @@ void from_json(const nlohmann::json& json, AttachmentInfo& info) {
   json.at("read_only_uri").get_to(info.read_only_uri);
   info.serial_number = json.value("serial_number", "");
   json.at("size_bytes").get_to(info.size_bytes);
+  info.is_read_only = json.value("is_read_only", false);
   info.state = parse_state(json.at("state").get<std::string>());
   json.at("core_index").get_to(info.core_index);
   json.at("connection_count").get_to(info.connection_count);

@@ -35,6 +35,7 @@ struct AttachmentInfo {
   std::string read_only_uri;
   std::string serial_number;  // Of an NVMe or vhost-user-blk device.
   std::uint64_t size_bytes = 0;
+  bool is_read_only = false;  // Whether it is a snapshot.
   AttachmentState state = AttachmentState::kAttaching;
   std::uint32_t core_index = 0;
   std::uint32_t connection_count = 0;

@@ -37,6 +37,7 @@ ExportedVolume::ExportedVolume(Core& core, CoreBooking booking, const Attachment
       info_{.volume_name = record.volume_name,
             .tenant = record.tenant,
             .size_bytes = record.size_bytes,
+            .is_read_only = record.is_read_only,
             .core_index = core.get_index()} {
   info_.serial_number = format_identity(record.lineage_id);
   for (const auto& [id, name] : record.base_snapshot_names)

@@ -76,8 +76,14 @@ void map_volume(const MappingOptions& options, Format format) {
                 "another NVMe host is connected to the volume through this agent; disconnect it, "
                 "or use --force to replace it");
   }
-  if (!is_connected) connect_controller(address);
+  is_connected ? wait_for_connection(public_nqn) : connect_controller(address);
   const DevicePaths paths = wait_for_device(public_nqn, attachment.serial_number);
+  if (options.is_persistent && attachment.is_read_only) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("the snapshot is mapped at {}, but not persistently, because each "
+                            "attachment of a snapshot has another path; map a clone instead",
+                            paths.stable_path.native()));
+  }
   if (options.is_persistent) add_persistent_mapping(options.name, attachment.serial_number);
   if (format == Format::kText) return fmt::print("{}\n", paths.stable_path.native());
   print_json({{"volume_name", attachment.volume_name},

@@ -22,6 +22,7 @@ using std::filesystem::path;
 
 constexpr const char* kFabricsDevice = "/dev/nvme-fabrics";
 constexpr Duration kDeviceTimeout = 60s;
+constexpr Duration kReconnectionTimeout = 20s;
 constexpr Duration kDevicePollInterval = 20ms;
 
 // A controller reconnects every second, for as long as the agent is away.
@@ -102,6 +103,24 @@ void connect_controller(const nvme::Address& address) {
                   nvme::derive_nqn(host_name), nvme::format_uuid(nvme::derive_uuid(host_name)),
                   kReconnectDelaySeconds, kNoLossTimeout),
       "connect to the agent (see dmesg and the agent's log) through");
+}
+
+void wait_for_connection(const std::string& public_nqn) {
+  const auto is_live = [&](const KernelController& controller) {
+    return controller.public_nqn == public_nqn &&
+           read_attribute(controller.directory / "state") == "live";
+  };
+  const TimePoint deadline = BootClock::now() + kReconnectionTimeout;
+  while (std::ranges::none_of(list_kernel_controllers(), is_live)) {
+    if (BootClock::now() >= deadline) {
+      throw Error(StatusCode::kUnavailable,
+                  fmt::format("the volume's device has not reconnected to the agent within {} s; "
+                              "if the agent's log says that another host has replaced this one, "
+                              "run `keel volume detach --force`, and map it again",
+                              kReconnectionTimeout / 1s));
+    }
+    std::this_thread::sleep_for(kDevicePollInterval);
+  }
 }
 
 void delete_controller(const KernelController& controller) {

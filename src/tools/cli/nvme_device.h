@@ -27,6 +27,8 @@ std::vector<std::string> make_connect_arguments(const nvme::Address& address);
 void prepare_initiator();
 // Returns when the controller is live. Unlike `nvme connect`, it shows the secret to nobody.
 void connect_controller(const nvme::Address& address);
+// Returns when an existing controller of the subsystem is live. That of a replaced host never is.
+void wait_for_connection(const std::string& public_nqn);
 // Fails the requests that wait for it.
 void delete_controller(const KernelController& controller);
 

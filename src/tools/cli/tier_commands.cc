@@ -11,12 +11,13 @@ void list_tiers(Format format) {
   const std::vector<api::Tier> tiers = connect_to_controllers().list_tiers();
   if (format == Format::kJson) return print_control_json(tiers);
   std::vector<Row> rows{
-      {"NAME", "RESERVED IOPS", "IOPS LIMIT", "BANDWIDTH LIMIT", "WEIGHT", "P99 BUDGET"}};
+      {"NAME", "COPIES", "RESERVED IOPS", "IOPS LIMIT", "BANDWIDTH LIMIT", "WEIGHT", "P99 BUDGET"}};
   for (const api::Tier& tier : tiers) {
-    rows.push_back(
-        {tier.name, format_count(tier.qos.reservation_iops), format_count(tier.qos.limit_iops),
-         config::format_size(tier.qos.limit_bytes_per_second) + "/s", format_count(tier.qos.weight),
-         config::format_duration(tier.p99_budget_us * 1us)});
+    rows.push_back({tier.name, format_count(tier.copy_count),
+                    format_count(tier.qos.reservation_iops), format_count(tier.qos.limit_iops),
+                    config::format_size(tier.qos.limit_bytes_per_second) + "/s",
+                    format_count(tier.qos.weight),
+                    config::format_duration(tier.p99_budget_us * 1us)});
   }
   print_table(rows);
 }
@@ -25,7 +26,7 @@ void list_tiers(Format format) {
 
 void add_tier_commands(CLI::App& app) {
   add_command(add_group(app, "tier", "List the performance tiers"), "list",
-              "Print each tier's rates and latency budget", list_tiers);
+              "Print each tier's copies, rates and latency budget", list_tiers);
 }
 
 }  // namespace keel::cli

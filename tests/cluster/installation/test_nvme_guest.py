@@ -106,6 +106,7 @@ def test_mapped_device_has_the_documented_properties(machine):
         snapshot=$(keel volume map disk@first)
         [[ $(blockdev --getro $snapshot) == 1 ]]
         cmp --bytes 2M /run/data $snapshot
+        [[ $(keel volume map disk@first --persistent 2>&1) == *'but not persistently'* ]]
         keel volume unmap disk@first
         keel volume unmap disk
         [[ ! -e {mapping["device"]} && -z $(ls /sys/class/nvme) ]]""")
@@ -151,6 +152,21 @@ def test_device_fails_after_a_forced_detach_and_when_fenced(machine):
         [[ $(keel volume map ended) == $path ]]
         cmp --bytes 4096 /vmlinuz $path
         keel volume unmap ended""")
+
+
+def test_map_fails_on_a_host_that_another_one_has_replaced(machine):
+    create_volume(machine, "replaced", "--size 16MiB")
+    machine.run_script("""
+        path=$(keel volume map replaced)
+        dd if=/vmlinuz of=$path bs=4k count=1 oflag=direct
+        first=$(ls /sys/class/nvme)
+        nvme connect $(keel volume attach replaced --nvme) --hostnqn nqn.2014-08.org.example:second
+        nvme disconnect --device $(ls /sys/class/nvme | grep -vx $first)
+        [[ $(keel volume map replaced --force 2>&1) == *'has not reconnected'* ]]
+
+        keel volume detach replaced --force
+        cmp --bytes 4096 /vmlinuz $(keel volume map replaced)
+        keel volume unmap replaced""")
 
 
 def test_postgres_runs_through_faults_growth_and_a_reboot(machine):

@@ -99,10 +99,11 @@ void NvmeGateway::accept_connection(TimePoint now) try {
 // `nvme connect` shows the secret to all local users in its command line.
 void NvmeGateway::check_peer(const reactor::FileDescriptor& connection) const {
   const std::optional<uid_t> user = find_peer_user(connection);
-  if (user ? *user == 0 || *user == geteuid() : !endpoint_.is_loopback()) return;
+  if (user && (*user == 0 || *user == geteuid())) return;
+  if (!user && !endpoint_.is_loopback() && has_remote_peer(connection)) return;
   throw Error(StatusCode::kPermissionDenied,
               user ? fmt::format("it belongs to the local user {}, not to root", *user)
-                   : "it has closed, or the kernel lacks tcp_diag");
+                   : "it has closed or is bound to a device, or the kernel lacks tcp_diag");
 }
 
 void NvmeGateway::route_connection(Connection& connection) try {

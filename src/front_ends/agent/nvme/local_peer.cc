@@ -6,6 +6,7 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include "common/reactor/interface_name.h"
 #include "common/reactor/socket_address.h"
 
 namespace keel::agent {
@@ -59,6 +60,14 @@ std::optional<uid_t> find_peer_user(const reactor::FileDescriptor& connection) {
     return std::nullopt;
   }
   return reply.socket.idiag_uid;
+}
+
+bool has_remote_peer(const reactor::FileDescriptor& connection) {
+  reactor::IpSocketAddress address{};
+  socklen_t address_bytes = sizeof(address);
+  if (getpeername(connection.get(), &address.generic, &address_bytes) != 0) return false;
+  const Endpoint peer = reactor::make_endpoint(address);
+  return !peer.is_loopback() && !reactor::find_interface_name(peer);
 }
 
 }  // namespace keel::agent

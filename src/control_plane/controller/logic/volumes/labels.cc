@@ -7,16 +7,24 @@
 #include "keel/status.h"
 
 namespace keel::controller {
+namespace {
+
+void validate_key(const std::string& key) {
+  api::validate_new_name("a label's key", key);
+  if (key.find('=') != std::string::npos)
+    throw Error(StatusCode::kInvalidArgument, "a label's key must not contain \"=\"");
+}
+
+}  // namespace
 
 void update_labels(std::vector<api::Label>& labels, std::span<const api::Label> new_labels,
                    std::span<const std::string> removed_keys) {
+  std::ranges::for_each(removed_keys, validate_key);
   std::erase_if(labels, [&](const api::Label& label) {
     return std::ranges::count(removed_keys, label.key) > 0;
   });
   for (const api::Label& label : new_labels) {
-    api::validate_new_name("a label's key", label.key);
-    if (label.key.find('=') != std::string::npos)
-      throw Error(StatusCode::kInvalidArgument, "a label's key must not contain \"=\"");
+    validate_key(label.key);
     if (!label.value.empty()) api::validate_new_name("a label's value", label.value);
     const auto position = std::ranges::lower_bound(labels, label.key, {}, &api::Label::key);
     if (position != labels.end() && position->key == label.key) {
