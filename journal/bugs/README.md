@@ -124,6 +124,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A modified client exceeds its cap](modified-client-exceeds-cap.md)
 - [Names could contain C1 control characters](name-accepts-c1-controls.md)
 - [An agent in a PID namespace forgot an idle client](namespace-client-is-forgotten.md)
+- [The node died with SIGILL on QEMU's default CPU](node-needs-popcnt.md)
 - [Admission sold the space of orphans](orphans-use-unbooked-space.md)
 - [A queue in the network gave no `busy` to a program that polls rarely](overload-without-busy.md)
 - [An overloaded controller counted live nodes as down](overloaded-controller-counts-nodes-down.md)
