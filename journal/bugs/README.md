@@ -99,6 +99,7 @@ Each entry is named after the first script or test that showed its bug.
 - [Known damage was forgotten, and was not repaired in clones](known-damage-is-forgotten.md)
 - [A crash forgot the later damage of a corrupt member](crash-forgets-later-damage.md)
 - [A label was changed, or its removal ignored, without an error](label-input-is-changed-or-ignored.md)
+- [Several slow bad sectors below clones saturated the device](slow-bad-sectors-saturate-the-device.md)
 - [A controller could not load its records from an older etcd](large-page-blocks-controller-start.md)
 - [Neighbors' large reads took a skewed volume's reservation](large-reads-take-shifted-reservation.md)
 - [A large vhost-user-blk write waited for other volumes](large-vhost-write-waits-for-stalled-volumes.md)

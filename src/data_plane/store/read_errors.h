@@ -26,12 +26,14 @@ class ReadErrors {
     // Two failures that are far apart do not show that the block failed in between.
     entry.failed_time += std::min(now - std::exchange(entry.last_time, now), timeout_ / 4);
     entry.is_slow = now - start_time >= kSlowFailureLatency;
-    entry.next_read_time = now + timeout_ / 4;
-    return entry.failed_time < timeout_;
+    const bool is_temporary = entry.failed_time < timeout_;
+    entry.next_read_time = now + (is_temporary ? timeout_ / 4 : 4 * timeout_);
+    return is_temporary;
   }
 
   // A read that is slow to fail can stop the whole device, and any number of layers may share its
-  // block. So such a block is read only once in a quarter of the timeout.
+  // block. So such a block is read only once in a quarter of the timeout. Once its error is final,
+  // the interval must also exceed the time in which a repair reads a whole batch of such blocks.
   bool has_slow_block(Address address, std::uint32_t block_count) const {
     for (std::uint32_t index = 0; index < block_count && !entries_.empty(); ++index) {
       const auto entry = entries_.find(address + index);

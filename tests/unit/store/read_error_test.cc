@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "data_plane/store/format.h"
+#include "data_plane/store/read_errors.h"
 #include "simulation/world/map_pages.h"
 #include "unit/store/store_driver.h"
 
@@ -283,6 +284,25 @@ TEST_F(CorruptRangesTest, TemporaryReadErrorPostponesTheCheckpoint) {
     ASSERT_EQ(driver_.reopen(), StoreStatus::kReady);
     EXPECT_EQ(driver_.get_store().get_corrupt_ranges().empty(), duration < 5s);
   }
+}
+
+// Each round stands for the repair of one clone, and takes longer than a quarter of the timeout.
+TEST(SlowBadSectorTest, IsRarelyReadOnceItsErrorIsFinal) {
+  constexpr Address kSectorCount = 16;
+  ReadErrors errors(/*timeout=*/30s);
+  TimePoint now{};
+  unsigned read_count = 0;
+  for (int round = 0; round < 100; ++round) {
+    for (Address address = 0; address < kSectorCount; ++address) {
+      if (!errors.admit_read(address, now)) continue;
+      errors.record_failure(address, now, now + 1s);
+      now += 1s;
+      ++read_count;
+    }
+  }
+  EXPECT_EQ(read_count, 5 * kSectorCount);  // The fifth failure is final.
+  EXPECT_FALSE(errors.is_temporary(0));
+  EXPECT_TRUE(errors.admit_read(kSectorCount - 1, now + 120s));
 }
 
 class FailingDeviceTest : public testing::Test {
