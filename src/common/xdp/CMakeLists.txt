@@ -13,5 +13,8 @@ add_custom_command(
   OUTPUT redirect_object.inc
   COMMAND od -An -v -tu1 ${object} | sed "s/[0-9][0-9]*/&,/g" > redirect_object.inc
   DEPENDS ${object} VERBATIM)
+# scripts/lint builds only this target.
+add_custom_target(keel_xdp_program DEPENDS redirect_object.inc)
+add_dependencies(keel_xdp keel_xdp_program)
 target_sources(keel_xdp PRIVATE redirect_object.inc)
 target_include_directories(keel_xdp PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
