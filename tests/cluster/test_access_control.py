@@ -24,7 +24,8 @@ NODE_ROUTES = {"post /v1/nodes/heartbeat", "post /v1/nodes/usage"}
 HOST_ROUTES = TENANT_AND_HOST_ROUTES | LEASE_ROUTES | {"get /v1/status", "get /v1/nodes"}
 TENANT_ROUTES = TENANT_AND_HOST_ROUTES | {
     "post /v1/volumes", "post /v1/volume/update", "delete /v1/volume", "delete /v1/snapshot",
-    "post /v1/volume/rollback", "get /v1/tenant", "get /v1/usage/volumes", "get /v1/usage/tenants"}
+    "post /v1/volume/rollback", "post /v1/volumes/preview", "get /v1/tenant",
+    "get /v1/usage/volumes", "get /v1/usage/tenants"}
 
 
 @pytest.fixture(scope="module")
