@@ -87,3 +87,8 @@ Six mutations take between 1,600 and 4,000 random seeds. `volatile_promise`, `sw
 `replay_ignores_open_count`, `rollback_to_single_copy` and `replayed_rollback_lacks_its_uncreated_members` got directed
 tests too, and `restore_keeps_backup_members` had one. They stay assigned to the seeds, because they measure the
 simulator, except for `replayed_rollback_lacks_its_uncreated_members`: it survived 6,500 seeds of a later commit.
+
+## The rpc module's window
+
+7ae25079 lowered the rate that `JitterFarAboveTheTargetLeavesTheMinimumWindow` expects by 10%, and replaced a test whose
+connections shake hands under load by one that establishes them first. The code passes both earlier forms, so they are back.

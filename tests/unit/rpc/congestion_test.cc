@@ -78,6 +78,19 @@ TEST_P(CongestionTest, QueueOfNineStarvedConnectionsDoesNotGrow) {
   EXPECT_LE(to_microseconds(caller.get_latency(0.9)), 1500);
 }
 
+TEST_P(CongestionTest, ConnectionsWhoseHandshakesMeetAQueueKeepItShort) {
+  world.network.set_options({.latency = {15us, 35us, 0},
+                             .buffer_bytes = 4 << 20,
+                             .link_bytes_per_second = kGigabitBytesPerSecond});
+  std::deque<Caller> others;
+  for (int index = 0; index < 6; ++index) others.emplace_back(core, echo.endpoint);
+  connect();
+  for (Caller& other : others) other.set_closed_loop(GetParam(), 64);
+  caller.start_open_loop(get_small_call(), 5ms, 400);
+  world.loop.run_for(2s);
+  EXPECT_LE(to_microseconds(caller.get_latency(0.9)), 3000);
+}
+
 TEST_P(CongestionTest, BulkFillsALinkWithARoundTripOf20Ms) {
   world.network.set_host_link(kClientHost,
                               {.delay = 10ms, .bytes_per_second = kGigabitBytesPerSecond});
@@ -114,7 +127,7 @@ TEST_P(CongestionTest, JitterFarAboveTheTargetLeavesTheMinimumWindow) {
   });
   caller.set_closed_loop(GetParam(), 32);
   world.loop.run_for(2s);
-  EXPECT_GE(measure_rate(5s), 0.9 * CongestionWindow::kBytesMin / 0.004);
+  EXPECT_GE(measure_rate(5s), CongestionWindow::kBytesMin / 0.004);
   world.network.set_packet_filter(nullptr);
 }
 
