@@ -77,6 +77,11 @@ service with two nodes down. The first 39,000 seeds passed without a change to t
 each is 1 for two promises, 9 for two acknowledgements, 15 for `delta_base` at two replicas, 40 for two read confirmations, and 436 for a
 witness that joins without a sync.
 
+A model that had not written the code ran `run_faults.py --copies 3`, which kills, pauses, cuts off, wipes and rolls back pairs of
+nodes, and directed overlaps with salvages, restores, drains and host crashes. They showed no wrong answer; a search for the literal 2
+found [two wrong guards](bugs/two-members-count-as-majority-of-five.md). A deliberate bug in the merge of four or more partial writes
+escaped 3 s of the default workload and was detected with `--hot-block-fraction 0.3`, so the promise check uses that.
+
 ## Latency
 
 `bench/scenarios/copies.toml` ran three times on five nodes with `--media ram --device-profile nvme --polling block`. Other work kept the

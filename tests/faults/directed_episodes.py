@@ -52,6 +52,21 @@ def take_over_during_faults(nemesis):
     nemesis.run_overlapping_faults(2)
 
 
+def take_over_without_nodes(nemesis):
+    """The takeovers must finish while as many nodes as the volumes tolerate are still away."""
+    endings = nemesis.fail_nodes()
+    time.sleep(nemesis.generator.choice([0, 0.05, 1]))
+    for _ in nemesis.volumes:
+        nemesis.force_takeover()
+    with check_promise(Promise.FAILOVER):
+        for command in nemesis.commands:
+            command.result()
+    nemesis.check_failover()
+    run_commands(nemesis, "scan")
+    for end_fault in endings:
+        end_fault()
+
+
 def unassign_during_faults(nemesis):
     """Half of the volumes move, so that later episodes unassign a fenced host."""
     for _ in nemesis.volumes[::2]:
@@ -92,7 +107,7 @@ def wipe_node_while_degraded(nemesis):
         nemesis.check_failover()
         node, = nemesis.choose_targets(nemesis.cluster.nodes)
         with nemesis.expect_new_stores(node):
-            nemesis.wipe_node(node)
+            nemesis.wipe_nodes(node)
             restart_node()
 
 
@@ -182,7 +197,7 @@ def serve_from_copied_store(nemesis):
         list(scans)
         # If the copy was accepted, its deletion is the loss of a disk, which needs an operator.
         if node.has_logged("the store is quarantined"):
-            nemesis.wipe_node(node)
+            nemesis.wipe_nodes(node)
     run_commands(nemesis, "load")
 
 
@@ -364,4 +379,4 @@ DIRECTED_EPISODES = {episode.__name__: episode for episode in [
     migrate_under_faults, drain_node_without_holder, trim_full_stores, restart_nodes_without_disks,
     serve_from_copied_store, damage_map_pages, kill_clients_with_queued_writes,
     wipe_node_while_degraded, kill_all_nodes_but_one, take_over_during_faults,
-    damage_data_blocks, unassign_during_faults, drain_and_replace_disk]}
+    damage_data_blocks, unassign_during_faults, drain_and_replace_disk, take_over_without_nodes]}

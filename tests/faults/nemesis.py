@@ -31,7 +31,9 @@ class Nemesis:
     Only the main thread draws random numbers, so a seed fixes the sequence of faults.
     """
 
-    def __init__(self, cluster, volumes, snapshot_workloads, seed, repair_delay_seconds):
+    def __init__(self, cluster, volumes, snapshot_workloads, seed, repair_delay_seconds,
+                 failed_node_count):
+        """The volumes must tolerate the failure of any `failed_node_count` nodes."""
         self.cluster = cluster
         self.volumes = volumes
         self.snapshot_workloads = snapshot_workloads
@@ -39,6 +41,7 @@ class Nemesis:
                              for volume in cluster.query_json("volume", "list")}
         self.generator = random.Random(seed)
         self.repair_delay_seconds = repair_delay_seconds
+        self.failed_node_count = failed_node_count
         self.fault_counts = collections.Counter()
         self.counts = collections.Counter()  # See Promise.
         self.table_names = (f"partition{index}" for index in itertools.count())
@@ -93,10 +96,15 @@ class Nemesis:
 
     def run_single_fault(self):
         self.wait_until_healthy()
-        end_fault = self.inject_fault(self.node_faults)
+        endings = self.fail_nodes()
         self.check_failover()
         self.hold_faults()
-        end_fault()
+        for end_fault in endings:
+            end_fault()
+
+    def fail_nodes(self):
+        """Fails as many nodes as the volumes tolerate, and returns the faults' endings."""
+        return [self.inject_fault(self.node_faults) for _ in range(self.failed_node_count)]
 
     def run_overlapping_faults(self, fault_count):
         endings = []
@@ -110,19 +118,22 @@ class Nemesis:
             time.sleep(self.generator.choice([0, 0, 0.05, 0.5]))
 
     def run_loss(self):
-        """Destroys one node's data, and injects other faults during the rebuild."""
+        """Destroys as many nodes' data as the volumes tolerate, and injects other faults during
+        the rebuild.
+        """
         self.wait_until_healthy()
-        node = self.generator.choice(self.cluster.nodes)
-        with self.expect_new_stores(node):
-            self.inject_fault({self.wipe_node: 3, self.roll_back_node: 2}, node)
+        nodes = self.generator.sample(self.cluster.nodes, self.failed_node_count)
+        with self.expect_new_stores(*nodes):
+            self.inject_fault({self.wipe_nodes: 3, self.roll_back_nodes: 2}, *nodes)
             self.run_overlapping_faults(self.generator.randint(0, 2))
 
     @contextlib.contextmanager
-    def expect_new_stores(self, node):
-        store_ids = self.get_store_ids(node)
+    def expect_new_stores(self, *nodes):
+        old_store_ids = {node: self.get_store_ids(node) for node in nodes}
         yield
-        wait_until(lambda: store_ids.isdisjoint(self.get_store_ids(node) or store_ids),
-                   f"{node} has new stores")
+        for node, store_ids in old_store_ids.items():
+            wait_until(lambda: store_ids.isdisjoint(self.get_store_ids(node) or store_ids),
+                       f"{node} has new stores")
 
     def run_backup_command(self, *arguments):
         self.cluster.run_keel("controller", *arguments, self.cluster.directory / "backup",
@@ -299,29 +310,31 @@ class Nemesis:
 
     # Loss of data.
 
-    def wipe_node(self, node):
-        self.count_fault("wipe_node", node)
-        node.stop()
-        self.cluster.run_dev("wipe", node)
-        self.cluster.list_store_paths(node)[0].parent.mkdir(exist_ok=True)
-        node.start()
+    def wipe_nodes(self, *nodes):
+        self.count_fault("wipe_node", *nodes)
+        apply_to_processes("stop", nodes)
+        for node in nodes:
+            self.cluster.run_dev("wipe", node)
+            self.cluster.list_store_paths(node)[0].parent.mkdir(exist_ok=True)
+        apply_to_processes("start", nodes)
 
-    def roll_back_node(self, node):
-        self.count_fault("roll_back_node", node)
-        paths = self.cluster.list_store_paths(node)
-        instance_id = self.get_node(node).get("instance_id")
-        node.stop()
+    def roll_back_nodes(self, *nodes):
+        self.count_fault("roll_back_node", *nodes)
+        paths = [path for node in nodes for path in self.cluster.list_store_paths(node)]
+        instance_ids = {node: self.get_node(node).get("instance_id") for node in nodes}
+        apply_to_processes("stop", nodes)
         for path in paths:
             run_command("cp", path, f"{path}.old")
-        node.start()
-        wait_until(lambda: self.get_node(node).get("instance_id") not in (None, instance_id),
-                   f"{node} has sent a heartbeat")
+        apply_to_processes("start", nodes)
+        for node, instance_id in instance_ids.items():
+            wait_until(lambda: self.get_node(node).get("instance_id") not in (None, instance_id),
+                       f"{node} has sent a heartbeat")
         self.cluster.wait_until_healthy()
         self.check_progress()
-        node.stop()
+        apply_to_processes("stop", nodes)
         for path in paths:
             shutil.move(f"{path}.old", path)
-        node.start()
+        apply_to_processes("start", nodes)
 
     # Operator commands.
 

@@ -54,6 +54,7 @@ CHUNK_SECTORS = 128
 STRIPE_COUNT_MAX = 32
 CONNECTIONS_PER_HOST = 2
 BURST_REQUEST_COUNT_MAX = 8
+HOT_BLOCK_COUNT = 2
 RETRY_DELAY_SECONDS = 0.1
 READ_OPERATIONS = "read", "scan"
 
@@ -100,6 +101,16 @@ def generate_burst(generator, volume_sector_count):
         requests.append(
             Request(operation, first_sector, min(sector_count, volume_sector_count - first_sector)))
     return requests
+
+
+def generate_hot_block_burst(generator):
+    """Returns mostly writes to different sectors of one block, which the holder merges."""
+    first_sector = generator.randrange(HOT_BLOCK_COUNT) * CHUNK_SECTORS
+    return [generator.choices(
+        [Request("write", sector, 1), Request("write", sector, 2), Request("zero", sector, 1),
+         Request("read", sector, 1), Request("read", first_sector, BLOCK_SECTORS)],
+        [70, 8, 4, 9, 9])[0] for sector in generator.sample(
+            range(first_sector, first_sector + BLOCK_SECTORS), generator.randint(2, BLOCK_SECTORS))]
 
 
 class Connection:
@@ -232,7 +243,10 @@ class Recorder:
             return
         # Every host gets requests, so a previous holder keeps trying.
         for host in range(len(self.options.uris)):
-            for request in generate_burst(self.generator, self.sector_count):
+            fraction = self.options.hot_block_fraction
+            for request in (generate_hot_block_burst(self.generator)
+                            if fraction and self.generator.random() < fraction
+                            else generate_burst(self.generator, self.sector_count)):
                 if connection := self.choose_connection(host):
                     self.send_request(connection, request)
         bursts_per_second = self.options.rate / ((1 + BURST_REQUEST_COUNT_MAX) / 2)
@@ -348,6 +362,8 @@ def main():
     parser.add_argument("--rate", type=float, default=300, help="requests a second (default: 300)")
     parser.add_argument("--depth", type=int, default=16,
                         help="requests in flight on each of a host's 2 connections (default: 16)")
+    parser.add_argument("--hot-block-fraction", type=float, default=0,
+                        help="this fraction of the bursts writes the sectors of one block")
     parser.add_argument("--seed", default="0")
     options = parser.parse_args()
     is_new_history = not os.path.exists(options.history)

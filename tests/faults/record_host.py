@@ -197,7 +197,7 @@ class Host:
         # Line-buffered, so that a power loss discards no acknowledgement.
         with open(f"{volume}.{client}.history", "a", buffering=1) as file:
             yield HostRecorder(file, argparse.Namespace(
-                uris=[self.get_uri(volume)], rate=RANDOM_RATE, depth=16,
+                uris=[self.get_uri(volume)], rate=RANDOM_RATE, depth=16, hot_block_fraction=0,
                 seed=f"{self.seed}/{self.index}/{file.name}/{file.tell()}"))
 
     def run_client(self, volume, client):

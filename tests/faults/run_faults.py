@@ -9,6 +9,7 @@ After a failure it also keeps the stores, until `keel dev down --delete` runs on
 
 import argparse
 import collections
+import itertools
 import json
 import os
 import signal
@@ -45,15 +46,25 @@ def parse_options():
                         help="repeats one of %(choices)s; use it with --partitions")
     parser.add_argument("--store-size", help="the limit of each store")
     parser.add_argument("--media", choices=["file", "ram"], default="file")
-    parser.add_argument("--nodes", type=int, default=5, help="at least 4")
+    parser.add_argument("--network", choices=["udp", "xdp"],
+                        help="xdp needs root, and excludes --partitions")
+    parser.add_argument("--copies", type=int, choices=[2, 3],
+                        help="with 3, nodes fail and lose their data in pairs")
+    parser.add_argument("--nodes", type=int, default=5, help="at least 4, or 6 with three copies")
     parser.add_argument("--cores-per-node", type=int, default=1)
     parser.add_argument("--repair-delay", type=int, default=4, metavar="SECONDS")
     parser.add_argument("--volumes", type=int, default=4)
     parser.add_argument("--volume-size", default="16MiB")
     parser.add_argument("--rate", type=int, default=300, help="requests a second to each volume")
+    parser.add_argument("--hot-block-fraction", type=float, default=0,
+                        help="see record_history.py")
     parser.add_argument("--snapshot-interval", type=float, default=0.5, metavar="SECONDS",
                         help="mean pause between the snapshot and clone operations of each volume")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.network == "xdp" and options.partitions:
+        parser.error("--partitions cannot filter the packets of --network=xdp")
+    options.failed_node_count = (options.copies or 2) - 1
+    return options
 
 
 def start_volumes(cluster, options):
@@ -62,11 +73,13 @@ def start_volumes(cluster, options):
     for index in range(options.volumes):
         name = f"volume-{index}"
         cluster.create_volume(name, options.volume_size, tier=TIERS[index % len(TIERS)],
-                              stripes=STRIPE_COUNTS[index % len(STRIPE_COUNTS)])
+                              stripes=STRIPE_COUNTS[index % len(STRIPE_COUNTS)],
+                              copies=options.copies)
         volumes.append(RecordedVolume(
             name, cluster.list_uris(cluster.attach_volume(name)),
             options.directory / f"{name}.history",
-            [f"--rate={options.rate}", f"--seed={options.seed}/{index}"]))
+            [f"--rate={options.rate}", f"--seed={options.seed}/{index}",
+             f"--hot-block-fraction={options.hot_block_fraction}"]))
     run_recorder_command(volumes, "fill")
     cluster.wait_until_healthy()
     return volumes
@@ -85,17 +98,19 @@ def run_episodes(nemesis, workloads, options):
         result.result()
 
 
-def read_without_each_node(cluster, volumes, workloads):
-    """Every sector must be readable whichever node is down, so two nodes have it."""
+def read_without_each_node(cluster, volumes, workloads, failed_node_count):
+    """Every sector must be readable whichever `failed_node_count` nodes are down."""
     run_recorder_command(volumes, "idle")
-    for node in cluster.nodes:
+    for nodes in itertools.combinations(cluster.nodes, failed_node_count):
         cluster.wait_until_healthy()
-        log_event("read everything without", node)
-        node.stop()
+        log_event("read everything without", *nodes)
+        for node in nodes:
+            node.stop()
         run_recorder_command(volumes, "scan")
         for workload in workloads:
             workload.check_copies()
-        node.start()
+        for node in nodes:
+            node.start()
     cluster.wait_until_healthy()
 
 
@@ -123,10 +138,12 @@ def run_faults(options):
     """Returns the counts and the violations."""
     cluster = FaultCluster(options.directory / "cluster", Network() if options.partitions else None)
     cluster.start(options.store_size, media=options.media, nodes=options.nodes,
-                  cores_per_node=options.cores_per_node, repair_delay=options.repair_delay)
+                  cores_per_node=options.cores_per_node, repair_delay=options.repair_delay,
+                  network=options.network)
     volumes = start_volumes(cluster, options)
     workloads = [SnapshotWorkload(cluster, volume, options.seed) for volume in volumes]
-    nemesis = Nemesis(cluster, volumes, workloads, options.seed, options.repair_delay)
+    nemesis = Nemesis(cluster, volumes, workloads, options.seed, options.repair_delay,
+                      options.failed_node_count)
     violations = []
     try:
         with check_promise(Promise.RECOVERY):
@@ -134,7 +151,7 @@ def run_faults(options):
             run_episodes(nemesis, workloads, options)
             if nemesis.counts["damaged_page_count"] or nemesis.counts["damaged_block_count"]:
                 scrub_damaged_node(cluster)
-            read_without_each_node(cluster, volumes, workloads)
+            read_without_each_node(cluster, volumes, workloads, options.failed_node_count)
             for volume in volumes:
                 volume.stop_recorder()
             stop_cluster(cluster)
