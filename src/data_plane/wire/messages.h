@@ -15,7 +15,7 @@
 
 namespace keel::wire {
 
-inline constexpr std::uint64_t kProtocolVersion = 3;
+inline constexpr std::uint64_t kProtocolVersion = 4;
 
 // kHello. Every protocol version keeps the layout of its header and of protocol_version.
 struct Hello {
