@@ -151,6 +151,7 @@ of its time; the [manual](../README.md#documentation) describes the present.
 - [Fuzzing](fuzzing.md)
 - [The load generator](load-generator.md)
 - [One benchmark on many machines](distributed-bench.md)
+- [The main job with the maps of a TiB](large-maps.md)
 
 ## Bugs
 

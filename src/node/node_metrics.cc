@@ -72,6 +72,8 @@ void add_node_metrics(MetricSet& metrics, const std::string& node_name, const No
                       metrics::to_seconds(now - shard.time), labels);
     if (!shard.is_serving) continue;
     add_load_metrics(metrics, shard.heartbeat, labels);
+    metrics.add_counter("keel_shard_map_misses_total", "Map pages that reads had to wait for.",
+                        shard.map_miss_count, labels);
     add_store_metrics(metrics, shard.heartbeat, labels);
     add_recovery_metrics(metrics, shard, labels);
   }

@@ -295,7 +295,8 @@ ShardReport ShardRunner::build_report() const {
                       store_->has_failing_device() ? std::optional{true} : std::nullopt,
               },
           .is_serving = shard_ != nullptr,
-          .recovery_budget = recovery_budget_};
+          .recovery_budget = recovery_budget_,
+          .map_miss_count = store_->get_map_miss_count()};
 }
 
 }  // namespace keel::node

@@ -20,6 +20,7 @@ struct ShardReport {
   bool is_serving = false;
   std::optional<api::OfflineShard> offline;  // If it is set, `heartbeat` is unused.
   RecoveryBudget recovery_budget;
+  std::uint64_t map_miss_count = 0;
   TimePoint time = BootClock::now();
   std::optional<api::StoreInventory> inventory;
   std::vector<api::MemberAllocation> allocations;  // A serving shard lists all its replicas.

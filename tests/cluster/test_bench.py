@@ -2,12 +2,13 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 
 import pytest
 
-from harness import KEEL_BINARY, TIMEOUT_SECONDS, run_keel, wait_until
+from harness import KEEL_BINARY, TIMEOUT_SECONDS, read_url, run_keel, wait_until
 
 TENANTS = """
 [[group]]
@@ -39,6 +40,18 @@ working_set = "1MiB"
 request_size = "8KiB"
 block_skew = 1
 depth = 32
+"""
+
+SPARSE_VOLUME = """
+[[group]]
+name = "sparse"
+role = "aggressor"
+size = "512MiB"
+stripes = 4
+working_set = "64KiB"
+sparse = true
+read_share = 1
+depth = 4
 """
 
 SHORT_PHASE = """
@@ -142,6 +155,35 @@ def test_scenario_with_faults_reads_correct_data(start_cluster, write_scenario, 
     assert recovered["worst_read_pool"]["p99_budget_us"] == 2000
     assert recovered["worst_read_pool"]["baseline_ratio"] > 0
     assert cluster.query_json("volume", "list") == []
+
+
+def test_sparse_volume_is_verified_and_misses_the_map_cache(
+        start_cluster, start_process, write_scenario):
+    cluster = start_cluster(media="ram")
+    node_names = [f"node-{index}" for index in range(4)]
+    for name in node_names:
+        cluster.reconfigure_process(name, 'map_cache = "64KiB"')
+    cluster.wait_until_healthy()
+    extent_count = 508
+    result = run_keel("bench", write_scenario(SPARSE_VOLUME, SHORT_PHASE, "groups = []"),
+                      "--json", "--directory", cluster.directory)
+    report = json.loads(result.stdout)
+    assert report["error_count"] == 0
+    assert report["working_set_bytes"] == (16 + extent_count) * 4096
+    assert report["checked_block_count"] == 16 + extent_count
+
+    urls = [f"http://{process['metrics_address']}/metrics"
+            for name, process in cluster.get_processes().items() if name in node_names]
+
+    def count_misses():
+        text = "".join(map(read_url, urls))
+        return sum(map(float, re.findall(r"(?m)^keel_shard_map_misses_total\S* (\S+)", text)))
+
+    # Only the phase's own reads can miss that often, once a checkpoint has written the leaves.
+    start_long_phase(start_process, write_scenario(SPARSE_VOLUME, LONG_PHASE),
+                     "--directory", cluster.directory)
+    miss_count_min = count_misses() + 4 * extent_count
+    wait_until(lambda: count_misses() >= miss_count_min, "reads miss the map cache")
 
 
 def test_clients_without_backoff_return_to_a_restarted_node(start_cluster, write_scenario):

@@ -73,6 +73,7 @@ void Reader::resolve_blocks(ReadJob& job) {
     const Key key = job.operation.block_indexes[job.resolved_count];
     const std::optional<Run> run = job.cursor.find_run(key, version.entry.sequence);
     if (!run) {
+      ++map_miss_count_;
       wait_for_page(job);
       return;
     }

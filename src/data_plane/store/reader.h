@@ -31,6 +31,7 @@ class Reader {
   void check_waiting_jobs();
   bool has_work() const { return !runnable_jobs_.empty(); }
   void poll();
+  std::uint64_t get_map_miss_count() const { return map_miss_count_; }
 
   // An operation may point to blocks that a checkpoint has retired since. They are free once the
   // operations from before start_epoch() have completed.
@@ -104,6 +105,7 @@ class Reader {
   IntrusiveList<Job> runnable_jobs_;
   std::array<std::size_t, 2> job_counts_{};  // By epoch.
   unsigned epoch_ = 0;
+  std::uint64_t map_miss_count_ = 0;
 };
 
 }  // namespace keel::store

@@ -55,6 +55,7 @@ class DeviceStore final : public Store {
 
   std::uint64_t count_checkpoint_pages() const override { return verifier_.count_pages(); }
   void verify_checkpoint_page() override { verifier_.verify_next_page(); }
+  std::uint64_t get_map_miss_count() const override { return store_.reader.get_map_miss_count(); }
   std::uint64_t get_corrupt_page_count() const override {
     return store_.cache.get_corrupt_page_count() + verifier_.get_corrupt_page_count();
   }

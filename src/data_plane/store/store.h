@@ -171,6 +171,8 @@ class Store : public io::Poller {
   virtual void verify_checkpoint_page() = 0;
   // How often a metadata page was found corrupt or unreadable since the store was opened.
   virtual std::uint64_t get_corrupt_page_count() const = 0;
+  // How often a read has waited for a map page since the store was opened.
+  virtual std::uint64_t get_map_miss_count() const = 0;
   // Whether many blocks have become unreadable since the store was opened. See DeviceHealth.
   virtual bool has_failing_device() const = 0;
   // Returns what checkpoints, merges and forks, also replayed ones, have lost since the last call.

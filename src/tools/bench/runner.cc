@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <functional>
 #include <iostream>
 #include <map>
 #include <thread>
@@ -60,6 +61,7 @@ class Runner {
   void create_volumes();
   void start_workers();
   void sweep_working_set(Operation operation);
+  void sweep_volumes(const std::function<std::optional<Workload>(const Group&)>& create_workload);
   void overwrite_working_set(const Group& group);
   void run_prepared_loads();
   void read_start_time();
@@ -140,7 +142,7 @@ void Runner::create_volumes() {
       continue;
     }
     validate_load(volume);
-    report_.working_set_bytes += volume.group->working_set_bytes;
+    report_.working_set_bytes += volume.group->get_data_bytes();
     volumes_.push_back(std::move(volume));
   }
   if (volumes_.empty()) throw Error(StatusCode::kInsufficientCapacity, report_.first_refusal);
@@ -167,13 +169,26 @@ void Runner::start_workers() {
 }
 
 void Runner::sweep_working_set(Operation operation) {
+  sweep_volumes([&](const Group& group) -> std::optional<Workload> {
+    if (operation == Operation::kWrite && !group.is_prefilled) return std::nullopt;
+    return create_sweep_workload(group, operation);
+  });
+  const auto is_sparse = [](const Group& group) { return group.sparse_range.extent_count > 0; };
+  if (absl::c_none_of(scenario_.groups, is_sparse)) return;
+  sweep_volumes([&](const Group& group) -> std::optional<Workload> {
+    if (!is_sparse(group)) return std::nullopt;
+    return create_sparse_sweep_workload(group, operation);
+  });
+}
+
+void Runner::sweep_volumes(
+    const std::function<std::optional<Workload>(const Group&)>& create_workload) {
   const std::size_t batch_size = options_.part ? kPartSweepVolumeCount : volumes_.size();
   for (std::size_t batch_index = 0; batch_index * batch_size < volumes_.size(); ++batch_index) {
     workers_->prepare_loads(
         [&](const VolumePlan& volume) -> std::optional<Workload> {
           if ((&volume - volumes_.data()) / batch_size != batch_index) return std::nullopt;
-          if (operation == Operation::kWrite && !volume.group->is_prefilled) return std::nullopt;
-          return create_sweep_workload(*volume.group, operation);
+          return create_workload(*volume.group);
         },
         random_);
     run_prepared_loads();
@@ -183,7 +198,7 @@ void Runner::sweep_working_set(Operation operation) {
 void Runner::overwrite_working_set(const Group& group) {
   if (group.overwrite_count == 0) return;
   print_progress("overwriting group " + group.name);
-  const ZipfDistribution offsets(group.working_set_bytes / group.get_block_bytes(), 0, random_);
+  const ZipfDistribution offsets(group.get_addressed_bytes() / group.get_block_bytes(), 0, random_);
   workers_->prepare_loads(
       [&](const VolumePlan& volume) -> std::optional<Workload> {
         if (volume.group != &group) return std::nullopt;
@@ -280,7 +295,7 @@ void Runner::scale_rates(const Phase& phase) {
 
 const ZipfDistribution* Runner::get_offsets(const Group& group) {
   if (group.is_sequential) return nullptr;
-  const std::uint32_t offset_count = group.working_set_bytes / group.request_bytes;
+  const std::uint32_t offset_count = group.get_addressed_bytes() / group.request_bytes;
   return &offsets_.try_emplace(&group, offset_count, group.block_skew, random_).first->second;
 }
 

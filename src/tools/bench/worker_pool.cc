@@ -22,12 +22,11 @@ WorkerPool::WorkerPool(std::span<const VolumePlan> volumes, const Options& optio
   for (const VolumePlan& volume : volumes) {
     const auto [worker_index, volume_index] = assigner.assign_volume(*volume.group);
     const std::uint32_t block_bytes = volume.group->get_block_bytes();
-    assignments_.push_back(
-        {.volume = &volume,
-         .worker_index = worker_index,
-         .volume_index = volume_index,
-         .verifier = {tag_random(), volume.group->working_set_bytes / block_bytes,
-                      options.write_order, block_bytes}});
+    assignments_.push_back({.volume = &volume,
+                            .worker_index = worker_index,
+                            .volume_index = volume_index,
+                            .verifier = {tag_random(), volume.group->get_data_bytes() / block_bytes,
+                                         options.write_order, block_bytes}});
     worker_volumes_[worker_index].push_back(&volume);
   }
   for (std::size_t index = 0; index < options.worker_count; ++index) {

@@ -31,6 +31,7 @@ class ObservedStore final : public store::Store {
   void probe_device() override { store_->probe_device(); }
   std::uint64_t count_checkpoint_pages() const override { return store_->count_checkpoint_pages(); }
   void verify_checkpoint_page() override { store_->verify_checkpoint_page(); }
+  std::uint64_t get_map_miss_count() const override { return store_->get_map_miss_count(); }
   std::uint64_t get_corrupt_page_count() const override { return store_->get_corrupt_page_count(); }
   bool has_failing_device() const override { return store_->has_failing_device(); }
   std::vector<store::LostRange> take_lost_ranges() override { return store_->take_lost_ranges(); }

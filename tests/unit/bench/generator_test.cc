@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "tools/bench/report/windows.h"
 #include "tools/bench/scenario/volume_plan.h"
@@ -24,6 +25,7 @@ constexpr std::size_t kVolumeCount = 2;
 struct FakeTransport final : Transport {
   Status submit(std::size_t volume_index, Request& request) override {
     if (now >= busy_start && now < busy_end) return {.code = StatusCode::kBusy, .retry_delay = 1ms};
+    offsets_by_length[request.length_bytes].insert(request.offset_bytes);
     std::byte* stored = &volumes[volume_index].at(request.offset_bytes);
     if (request.operation == Operation::kRead) {
       std::copy_n(stored, request.length_bytes, request.data);
@@ -59,6 +61,7 @@ struct FakeTransport final : Transport {
   std::vector<std::vector<std::byte>> volumes{kVolumeCount,
                                               std::vector<std::byte>(kBlockCount* kBlockBytes)};
   std::deque<std::pair<TimePoint, Request*>> pending;
+  std::map<std::uint64_t, std::set<std::uint64_t>> offsets_by_length;
 };
 
 class GeneratorTest : public testing::Test {
@@ -241,6 +244,42 @@ TEST_F(GeneratorTest, SweepChecksEveryBlockOnce) {
   EXPECT_EQ(measurement.checked_block_count, kBlockCount);
   EXPECT_EQ(measurement.error_count, 1);
   EXPECT_THAT(measurement.first_error, HasSubstr("block_index=1023"));
+}
+
+TEST_F(GeneratorTest, SmallRequestsGoToOneExtentInEachLeafOfEachStripeAndAreChecked) {
+  constexpr std::uint64_t kRowBytes = 2 * SparseRange::kLeafBytes;
+  const Group sparse_group{.working_set_bytes = kChunkBytes,
+                           .sparse_range = {.offset_bytes = kRowBytes,
+                                            .extent_count = 4,
+                                            .extent_block_count = 2,
+                                            .stripe_count = 2}};
+  transport.volumes[0].resize(sparse_group.sparse_range.get_end_bytes());
+  BlockVerifier verifier{7, sparse_group.get_data_bytes() / kBlockBytes,
+                         BlockVerifier::WriteOrder::kSubmission};
+  const auto run_workload = [&](const Workload& workload) {
+    generator.emplace(3);
+    const VolumeLoad& load = generator->add_load(workload, verifier, transport, 0);
+    run_loads(20ms);
+    return load.get_measurement().first_error;
+  };
+  const Workload mix{.depth = 4,
+                     .size_mix = {.doubling_count = 1, .large_share = 0.1, .large_multiple = 16},
+                     .read_share = 0.5,
+                     .offsets = &offsets,
+                     .sparse_range = sparse_group.sparse_range};
+  transport.offsets_by_length.clear();
+  EXPECT_EQ(run_workload(create_sweep_workload(sparse_group, Operation::kWrite)), "");
+  EXPECT_EQ(run_workload(create_sparse_sweep_workload(sparse_group, Operation::kWrite)), "");
+  EXPECT_EQ(run_workload(mix), "");
+  EXPECT_THAT(transport.offsets_by_length[2 * kBlockBytes],
+              testing::ElementsAre(kRowBytes, kRowBytes + kChunkBytes, 2 * kRowBytes,
+                                   2 * kRowBytes + kChunkBytes));
+  EXPECT_EQ(transport.offsets_by_length[kBlockBytes].size(), 8);
+  EXPECT_THAT(transport.offsets_by_length[kChunkBytes], testing::ElementsAre(0));
+
+  transport.volumes[0][2 * kRowBytes + kChunkBytes + kBlockBytes] ^= std::byte{1};
+  EXPECT_THAT(run_workload(create_sparse_sweep_workload(sparse_group, Operation::kRead)),
+              HasSubstr("block_index=23"));
 }
 
 TEST_F(GeneratorTest, TrimmedBlocksMustReadAsZeros) {

@@ -93,6 +93,8 @@ TEST(ScenarioTest, GroupErrorsNameTheCause) {
   EXPECT_THAT(get_error("role = 'aggressor'\ndepth = 1\nburst_interval = '1s'"),
               HasSubstr("needs rate_iops"));
   EXPECT_THAT(get_error("rate_iops = 1\nsize = '64KiB'"), HasSubstr("working_set"));
+  EXPECT_THAT(get_error("rate_iops = 1\nsparse = true"), HasSubstr("needs stripes"));
+  EXPECT_THAT(get_error("rate_iops = 1\nsparse = true\nstripes = 2"), HasSubstr("needs a size"));
   EXPECT_THAT(get_error("rate_iops = 1\nzipf = 1"), HasSubstr("zipf"));
   EXPECT_THAT(get_error("role = 'aggressor'\ndepth = 65536\nrequest_size = '1MiB'"),
               HasSubstr("buffers"));

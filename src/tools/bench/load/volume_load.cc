@@ -181,17 +181,12 @@ void VolumeLoad::accept_arrival(TimePoint now) {
           ? arrival_count_
           : std::uint64_t{workload_.offsets->draw_index(*random_)} + workload_.offset_rotation;
   slot.block_count = workload_.request_block_count * workload_.size_mix.draw_multiple(*random_);
-  const std::uint64_t offset_count = verifier_.get_block_count() / slot.block_count;
   const bool is_read = std::bernoulli_distribution{workload_.read_share}(*random_);
   slot.operation =
       workload_.metadata_operation.value_or(is_read ? Operation::kRead : Operation::kWrite);
   slot.length_bytes = std::uint64_t{slot.block_count} * block_bytes_;
+  assign_offset(slot, offset, now);
   if (workload_.metadata_operation) slot.block_count = 0;
-  slot.offset_bytes = offset % offset_count * slot.length_bytes;
-  if (const HotSpot& hot_spot = workload_.hot_spot;
-      hot_spot.share > 0 && std::bernoulli_distribution{hot_spot.share}(*random_)) {
-    slot.offset_bytes = hot_spot.redirect_offset(slot.offset_bytes, now - schedule_.start);
-  }
   slot.write_version = is_read ? 0 : verifier_.create_version();
   slot.intended_time = is_open_loop() ? next_arrival_ : now;
   slot.processed_block_count = 0;
@@ -203,11 +198,29 @@ void VolumeLoad::accept_arrival(TimePoint now) {
   schedule_arrival(is_open_loop() ? drawn_arrival_ : now);
 }
 
+// `offset` is in units of the request's size, and wraps around.
+void VolumeLoad::assign_offset(Slot& slot, std::uint64_t offset, TimePoint now) {
+  const SparseRange& range = workload_.sparse_range;
+  const std::uint64_t dense_block_count = verifier_.get_block_count() - range.get_block_count();
+  if (slot.block_count <= range.extent_block_count) {
+    const std::uint64_t index = offset * slot.block_count % range.get_block_count();
+    slot.first_block_index = dense_block_count + index;
+    slot.offset_bytes = range.get_offset_bytes(index);
+    return;
+  }
+  slot.offset_bytes = offset % (dense_block_count / slot.block_count) * slot.length_bytes;
+  if (const HotSpot& hot_spot = workload_.hot_spot;
+      hot_spot.share > 0 && std::bernoulli_distribution{hot_spot.share}(*random_)) {
+    slot.offset_bytes = hot_spot.redirect_offset(slot.offset_bytes, now - schedule_.start);
+  }
+  slot.first_block_index = slot.offset_bytes / block_bytes_;
+}
+
 std::uint32_t VolumeLoad::prepare_blocks(Slot& slot, std::uint32_t block_count_max) {
   const std::uint32_t begin = slot.processed_block_count;
   const std::uint32_t end = std::min(begin + block_count_max, slot.block_count);
   for (std::uint32_t index = begin; index < end; ++index) {
-    const std::uint64_t block_index = slot.offset_bytes / block_bytes_ + index;
+    const std::uint64_t block_index = slot.first_block_index + index;
     if (slot.operation == Operation::kRead) {
       slot.oldest_versions[index] = verifier_.start_read(block_index, get_block(slot, index));
     } else {
@@ -282,7 +295,7 @@ void VolumeLoad::record_completion(Slot& slot, TimePoint now) {
     return;
   }
   for (std::uint32_t index = 0; index < slot.block_count; ++index) {
-    const std::uint64_t block_index = slot.offset_bytes / block_bytes_ + index;
+    const std::uint64_t block_index = slot.first_block_index + index;
     verifier_.acknowledge_write(block_index, slot.write_version);
     measurement_.changed_block_count += !is_block_changed_[block_index];
     is_block_changed_[block_index] = true;
@@ -313,7 +326,7 @@ std::uint32_t VolumeLoad::check_blocks(Slot& slot, std::uint32_t block_count_max
   const std::uint32_t begin = slot.processed_block_count;
   const std::uint32_t end = std::min(begin + block_count_max, slot.block_count);
   for (std::uint32_t index = begin; index < end; ++index) {
-    const std::uint64_t block_index = slot.offset_bytes / block_bytes_ + index;
+    const std::uint64_t block_index = slot.first_block_index + index;
     const auto defect =
         verifier_.check_read(block_index, slot.oldest_versions[index], get_block(slot, index));
     if (defect) record_error(slot, fmt::format("block_index={}: {}", block_index, *defect));

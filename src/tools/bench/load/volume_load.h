@@ -16,6 +16,7 @@
 #include "tools/bench/load/hot_spot.h"
 #include "tools/bench/load/latency_timeline.h"
 #include "tools/bench/load/size_mix.h"
+#include "tools/bench/load/sparse_range.h"
 #include "tools/bench/load/transport.h"
 #include "tools/bench/load/zipf.h"
 
@@ -48,6 +49,7 @@ struct Workload {
   // Added to each drawn offset, so that volumes which share `offsets` have different hot blocks.
   std::uint32_t offset_rotation = 0;
   HotSpot hot_spot;
+  SparseRange sparse_range;  // It gets the requests that fit an extent.
   std::uint64_t request_count_max = UINT64_MAX;
   // Whether sequential offsets omit what was never written. Omitted requests count as sent.
   bool skips_unwritten = false;
@@ -143,6 +145,7 @@ class VolumeLoad : public ListNode<> {
     Status status;
     std::uint32_t processed_block_count = 0;  // Progress of preparing, then of checking.
     std::uint32_t block_count = 0;            // Of its data.
+    std::uint64_t first_block_index = 0;      // In the verifier.
     BlockVerifier::Version write_version = 0;
     std::vector<BlockVerifier::Version> oldest_versions;  // For each block of a read.
   };
@@ -159,6 +162,7 @@ class VolumeLoad : public ListNode<> {
   void run_action(TimePoint now);
   Slot& take_pending_slot(TimePoint now);
   void accept_arrival(TimePoint now);
+  void assign_offset(Slot& slot, std::uint64_t offset, TimePoint now);
   std::uint32_t prepare_blocks(Slot& slot, std::uint32_t block_count_max);
   void submit_pending(TimePoint now);
   void drop_refused_arrival(Slot& slot, TimePoint now);

@@ -204,6 +204,32 @@ void read_hot_spot(const Table& table, Group& group) {
   group.hot_node_number = read_optional_integer(table, "hot_node", 0, kNodeNumberMax);
 }
 
+void read_sparse_range(const Table& table, Group& group) {
+  if (!table.get_boolean("sparse", false)) return;
+  const std::uint64_t extent_bytes = group.request_bytes * group.size_mix.get_small_maximum();
+  if (!group.stripe_count || group.request_bytes < kBlockBytes || extent_bytes >= kChunkBytes ||
+      !group.is_prefilled || group.hot_spot.share > 0) {
+    table.reject_value("sparse",
+                       "needs stripes, prefill, no hot_share, a request_size of at least 4 KiB and "
+                       "a request_size_max below 64 KiB");
+  }
+  const std::uint64_t row_bytes = *group.stripe_count * SparseRange::kLeafBytes;
+  const std::uint64_t offset_bytes =
+      divide_rounding_up(group.working_set_bytes, row_bytes) * row_bytes;
+  const std::uint64_t size_bytes_min = offset_bytes + row_bytes;
+  if (group.size_bytes < size_bytes_min)
+    table.reject_value("sparse", "needs a size of at least " + config::format_size(size_bytes_min));
+  group.sparse_range = {
+      .offset_bytes = offset_bytes,
+      .extent_count = (group.size_bytes - offset_bytes) / row_bytes * *group.stripe_count,
+      .extent_block_count = static_cast<std::uint32_t>(extent_bytes / kBlockBytes),
+      .stripe_count = *group.stripe_count};
+  if (group.get_data_bytes() / kBlockBytes * group.volume_count > kGroupBlockCountMax) {
+    table.reject_value("sparse", "gives the group more data than " +
+                                     config::format_size(kGroupBlockCountMax * kBlockBytes));
+  }
+}
+
 void read_client_behavior(const Table& table, Group& group) {
   group.burst_interval = read_duration(table, "burst_interval", 0s, kIntervalMax, 0s);
   group.burst_jitter = read_duration(table, "burst_jitter", 0s, group.burst_interval, 0s);
@@ -268,6 +294,7 @@ Group read_group(const Table& table, const Scenario& scenario) {
   read_request_mix(table, group);
   read_load(table, group);
   read_hot_spot(table, group);
+  read_sparse_range(table, group);
   read_client_behavior(table, group);
   read_own_client(table, scenario, group);
   return group;

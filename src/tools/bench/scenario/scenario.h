@@ -41,8 +41,9 @@ struct Group {
   std::optional<std::uint32_t> stripe_count;
   std::optional<std::uint32_t> copy_count;
 
-  // The prefix of each volume, to which all requests go.
+  // The prefix of each volume, to which all requests go unless they fit an extent of sparse_range.
   std::uint64_t working_set_bytes = 0;
+  SparseRange sparse_range;
   bool is_prefilled = true;
   std::uint32_t overwrite_count = 0;  // Random single-block writes per block, before the phases.
   std::uint64_t request_bytes = kBlockBytes;  // The smallest size.
@@ -80,6 +81,14 @@ struct Group {
   // Returns the unit in which the volume's contents are generated and checked.
   std::uint32_t get_block_bytes() const {
     return std::min<std::uint64_t>(request_bytes, kBlockBytes);
+  }
+  std::uint64_t get_sparse_data_bytes() const {
+    return sparse_range.get_block_count() * kBlockBytes;
+  }
+  std::uint64_t get_data_bytes() const { return working_set_bytes + get_sparse_data_bytes(); }
+  // Returns the size of the data that the smallest requests go to.
+  std::uint64_t get_addressed_bytes() const {
+    return sparse_range.extent_count > 0 ? get_sparse_data_bytes() : working_set_bytes;
   }
   bool is_open_loop() const { return rate_iops > 0 || reservation_share > 0; }
 };

@@ -13,6 +13,7 @@ namespace keel::bench {
 namespace {
 
 constexpr std::uint32_t kSweepDepth = 4;
+constexpr std::uint32_t kSparseSweepDepth = 16;
 constexpr std::uint32_t kOverwriteDepth = 128;
 // More than the client accepts, so that it refuses the excess, and not the generator.
 constexpr std::uint32_t kOverloadDepth = AttachOptions{}.request_count_max * 5 / 4;
@@ -112,10 +113,12 @@ void validate_load(const VolumePlan& volume) {
 }
 
 void check_export_size(const VolumePlan& volume, std::uint64_t size_bytes) {
-  if (size_bytes >= volume.group->working_set_bytes) return;
+  const std::uint64_t end_bytes =
+      std::max(volume.group->working_set_bytes, volume.group->sparse_range.get_end_bytes());
+  if (size_bytes >= end_bytes) return;
   throw Error(StatusCode::kInvalidArgument,
               fmt::format("{} has {} bytes, but the working_set is {} bytes", volume.uri,
-                          size_bytes, volume.group->working_set_bytes));
+                          size_bytes, end_bytes));
 }
 
 Workload create_phase_workload(const VolumePlan& volume, const Phase& phase,
@@ -138,6 +141,7 @@ Workload create_phase_workload(const VolumePlan& volume, const Phase& phase,
           .offsets = offsets,
           .offset_rotation = static_cast<std::uint32_t>(random()),
           .hot_spot = hot_spot,
+          .sparse_range = group.sparse_range,
           .drops_backlog = group.role == Role::kAggressor && (!is_scaled || is_overloaded),
           .drops_busy = is_overloaded,
           .action = group.action,
@@ -149,15 +153,25 @@ Workload create_sweep_workload(const Group& group, Operation operation) {
   return {.depth = kSweepDepth,
           .request_block_count = kChunkBytes / group.get_block_bytes(),
           .read_share = operation == Operation::kRead ? 1.0 : 0.0,
+          .sparse_range = group.sparse_range,
           .request_count_max = group.working_set_bytes / kChunkBytes,
           .skips_unwritten = operation == Operation::kRead};
+}
+
+Workload create_sparse_sweep_workload(const Group& group, Operation operation) {
+  return {.depth = kSparseSweepDepth,
+          .request_block_count = group.sparse_range.extent_block_count,
+          .read_share = operation == Operation::kRead ? 1.0 : 0.0,
+          .sparse_range = group.sparse_range,
+          .request_count_max = group.sparse_range.extent_count};
 }
 
 Workload create_overwrite_workload(const Group& group, const ZipfDistribution& offsets) {
   return {.depth = kOverwriteDepth,
           .offsets = &offsets,
+          .sparse_range = group.sparse_range,
           .request_count_max =
-              group.working_set_bytes / group.get_block_bytes() * group.overwrite_count};
+              group.get_addressed_bytes() / group.get_block_bytes() * group.overwrite_count};
 }
 
 }  // namespace keel::bench

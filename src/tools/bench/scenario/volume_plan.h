@@ -42,7 +42,7 @@ std::vector<VolumePlan> plan_volumes(const Scenario& scenario, const Part& part 
 
 // Throws Error with kInvalidArgument if the load contradicts the volume's role or reservation.
 void validate_load(const VolumePlan& volume);
-// The same if the volume's export is smaller than its working set.
+// The same if the volume's export is smaller than its working set and sparse range.
 void check_export_size(const VolumePlan& volume, std::uint64_t size_bytes);
 
 // `offsets` is the group's distribution, or null if the group is sequential.
@@ -51,6 +51,8 @@ Workload create_phase_workload(const VolumePlan& volume, const Phase& phase,
 
 // Returns a workload that reads or writes the whole working set once.
 Workload create_sweep_workload(const Group& group, Operation operation);
+// The same for the extents of Group::sparse_range, which must not be empty.
+Workload create_sparse_sweep_workload(const Group& group, Operation operation);
 // Returns the workload of Group::overwrite_count. `offsets` has an index for each block.
 Workload create_overwrite_workload(const Group& group, const ZipfDistribution& offsets);
 
