@@ -45,6 +45,29 @@ The cache held 30% and 26% of the leaves. The second run took 110 s, and its sto
 The misses are sampled from the nodes' metrics within each phase. A difference over the whole run would include the final
 read-back, which misses whatever the phases did.
 
+## The main job at 1 TiB
+
+`bench/main-job --data-gib 1024` on a quiet 32-vCPU EPYC guest, pinned, native API, `ram` media with the profile `nvme`. Each of the four shards has the
+map of 512 GiB and a cache of 440 MiB; the volumes hold 13.8 GiB. The runs are in their order. No block was wrong.
+
+| | 1 TiB | 5.2 GiB | 1 TiB |
+|---|---|---|---|
+| Prefill | 46 s | 3 s | 11 s |
+| Worst p99 / budget, alone: 70%; 30% reads | 0.91; 1.06 | 0.90; 1.02 | 0.78; 0.84 |
+| The same, contended | 1.35; 1.45 | 0.89; 0.87 | 0.90; 1.06 |
+| Requests a second, contended | 232,000; 177,000 | 483,000; 415,000 | 355,000; 287,000 |
+| Requests a second for each storage core, at 30% reads | 44,000 | 104,000 | 72,000 |
+| Map misses for each read, alone | 0.45; 0.40 | Not sampled | 0.46; 0.43 |
+| The same, contended | 0.26; 0.14 | Not sampled | 0.18; 0.09 |
+
+Both large runs miss the premium budget beside the aggressors, and have 43% and 69% of the small run's throughput. The first touched the machine's
+memory for the first time, and its vCPUs waited 8.6 s for the host, against 0.2 s in the others. Two runs that differ this much are no headline figure.
+
+**The contended phases miss far less than a full disk would.** The runaway volumes send most reads, uniformly over 256 GiB, but have only 131,000
+blocks on each shard. The faster they write, the lower the ratio: 0.42 at 39,000 requests a second, 0.14 at 177,000 and 0.09 at 287,000. The likely cause, not
+confirmed, is that most of these blocks then have their newest update in a delta or a backlog, so that their reads need no leaf. Larger extents
+for these volumes would test that.
+
 ## The tests
 
 The cluster test fails if the read-back omits the extents, and if the extents are adjacent, because reads then do not miss. The
