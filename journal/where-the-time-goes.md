@@ -55,3 +55,31 @@ The throttling also shows on one machine: behind a plain 20 ms round trip, volum
 | At full size, the shards' queues were empty while clients throttled themselves and failed over | Waiting | Other coordination: one transport, whose window ignores latency that is no queue, and which judges a shard against its peers |
 | The last machines had lost CPUs to their host | Tail | A slow machine must harm only its own volumes |
 | No run had a map larger than its cache | Not measured | A benchmark of the store at TiB sizes, and a journal in place of a leaf write for each update |
+
+## After
+AF_XDP, the short path and store format 3 had landed, and runs missed the budget at 30,000 to 40,000 IOPS a core. So b1c60a04 and the new code ran alternately on one 32-vCPU guest, on kernel UDP, three times each.
+The new code had a temporary trace of the reactor. The main job's phases were shortened to 4 s alone and 8 s contended. **The host stole 6 to 8% of the busy vCPUs' time in most runs of `limit`,** so the tails do not compare with those above.
+
+| | b1c60a04 | After | Limit |
+|---|---|---|---|
+| `limit`, p50 in µs at 30,000 a core | 498, 522, 774 | 362, 461, 465 | 85 of media |
+| At 40,000 | 2,638, 2,736, 5,997 | 1,810, 1,810, 2,834 | |
+| Worst p99 ÷ budget at 20,000 | 2.7, 4.2, 10 | 5.0, 5.8, 6.2 | |
+| At 40,000 | 31, 34, 65 | 7.7, 13, 35 | |
+| At 50,000 | 58, 61, 125 | 26, 31, 31 | |
+| kIOPS a core at an offer of 80,000 | 56, 65, 65 | 49, 57, 65 | 77 for bare lone packets, as above |
+| Growth of the four stores from the warm-up through 50,000, GiB | 1.6, 1.6, 2.5 | 1.6, 1.6, 1.6 | |
+| The shards' page faults in the step of 50,000 | 3,574, 4,914, 8,571 | 990, 1,122, 1,886 | 0 |
+| `main-job`, contended: worst p99 ÷ budget | 1.06, 5.4, 7.2 | 1.09, 1.17, 1.40 | |
+| Its kIOPS a core | 75, 66, 61 | 86, 75, 90 | |
+| vCPUs stolen meanwhile, in the worse phase | 0.2, 2.0, 1.8 | 0.1, 0.3, 0.6 | |
+| The same three figures with [the checkpoint's fix](bugs/saturated-core-starves-checkpoint.md) | | 1.14, 2.3, 8.0; 86, 77, 74; 0.3, 1.4, 1.3 | |
+
+These runs show no regression. The main job's tail follows the stolen time, and not the commit.
+
+**What stands in the way.**
+- **Lone requests saturate the core at half of its highest rate.** A shard's polls had work for 70 to 74% of the time at 20,000, 93 to 95% at 30,000, and 99 to 100% at 35,000. Higher rates need queues, in which requests share packets.
+  One run had almost no stolen time. Its p50 was 165, 1,270, 1,974 and 4,145 µs at 30,000, 40,000, 50,000 and 60,000, and its worst p99 0.49, 2.1, 3.3 and 6.8 times the budget. So a request must cost less.
+- **The host.** Iterations of over 400 µs, also idle ones, took 3 to 5% of a shard's time, and up to 36 ms each. The quiet run had no request above 55 ms. With stolen time, the same steps overflowed the UDP sockets, and requests took up to 2 s.
+- **Wrong guesses.** No write waited for a store's growth in six traced runs, all on memory that had been touched before. Checkpoint steps take about 1% of a core. They were starved, but the log was full only once.
+  The earlier stalls of 0.4 to 0.8 s were not traced. Stolen time on a saturated core gives stalls of that size; growth into untouched memory is not excluded.

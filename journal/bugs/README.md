@@ -207,6 +207,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A rollback granted a pending resize](rollback-grants-pending-resize.md)
 - [A rollback keeps reporting a lost block that no volume or snapshot has](rollback-keeps-lost-block.md)
 - [Snapshots from before a rollback could not be salvaged](salvage-omits-predecessor.md)
+- [A saturated core starved the checkpoint](saturated-core-starves-checkpoint.md)
 - [Scattered trims were not counted as checkpoint work](scattered-trims-fill-the-log.md)
 - [A second compute host cuts off the first host's library programs](second-host-cuts-off-library.md)
 - [A second restore hid the writes since the first](second-restore-hides-writes.md)
