@@ -73,9 +73,18 @@ The new code had a temporary trace of the reactor. The main job's phases were sh
 | `main-job`, contended: worst p99 ÷ budget | 1.06, 5.4, 7.2 | 1.09, 1.17, 1.40 | |
 | Its kIOPS a core | 75, 66, 61 | 86, 75, 90 | |
 | vCPUs stolen meanwhile, in the worse phase | 0.2, 2.0, 1.8 | 0.1, 0.3, 0.6 | |
-| The same three figures with [the checkpoint's fix](bugs/saturated-core-starves-checkpoint.md) | | 1.14, 2.3, 8.0; 86, 77, 74; 0.3, 1.4, 1.3 | |
+| The same three figures with [the checkpoint's reverted fix](bugs/saturated-core-starves-checkpoint.md) | | 1.14, 2.3, 8.0; 86, 77, 74; 0.3, 1.4, 1.3 | |
 
 These runs show no regression. The main job's tail follows the stolen time, and not the commit.
+
+The whole main job on the final code, three runs on a quieter guest, with no wrong block:
+
+| | Worst p99, µs; the budget is 1,000 | kIOPS a core |
+|---|---|---|
+| Kernel UDP | 971, 1,155, 1,221 | 93, 72, 80 |
+| AF_XDP on veth, without NIC cores | 1,892, 1,892, 2,056 | 84, 91, 88 |
+
+Why AF_XDP has the longer tail was not traced. Its bulk traffic still takes TCP, now across a veth instead of loopback.
 
 **What stands in the way.**
 - **Lone requests saturate the core at half of its highest rate.** A shard's polls had work for 70 to 74% of the time at 20,000, 93 to 95% at 30,000, and 99 to 100% at 35,000. Higher rates need queues, in which requests share packets.

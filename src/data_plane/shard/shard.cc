@@ -11,10 +11,6 @@ namespace keel::shard {
 namespace {
 
 constexpr Duration kAcceptCost = 10us;
-// On a saturated core, a bulk job waits for the send jobs of all connections, and a checkpoint with
-// one step in each such round ends after the log is full. So while the store delays writes, its job
-// goes first after this time. See journal/bugs/saturated-core-starves-checkpoint.md.
-constexpr Duration kLaggingStoreWaitMax = 200us;
 
 constexpr qos::FlowPolicy kHandshakePolicy{
     .base_iops = 2000, .settings = {.reservation_iops = 2000, .limit_iops = 20'000, .weight = 16}};
@@ -63,7 +59,8 @@ class PollingShard final : public Shard, private io::SocketObserver {
     if (context_.store.get_status() != store::StoreStatus::kReady) return close_connections();
     has_worked |= context_.dispatcher.complete_commits();
     has_worked |= context_.dispatcher.start_tasks();
-    schedule_store_job(now);
+    if (!store_job_.is_linked() && context_.store.get_background_deadline() <= now)
+      context_.core.schedule(store_job_, qos::Priority::kBulk);
     if (context_.core.run_jobs()) {
       has_worked = true;
       if (context_.store.get_status() != store::StoreStatus::kReady) return close_connections();
@@ -141,16 +138,6 @@ class PollingShard final : public Shard, private io::SocketObserver {
  private:
   void on_readable() override { context_.core.schedule(accept_job_, qos::Priority::kBulk); }
 
-  void schedule_store_job(TimePoint now) {
-    if (store_job_.is_linked()) {
-      if (now >= store_job_deadline_ && context_.store.get_write_delay() > Duration{})
-        context_.core.schedule(store_job_, qos::Priority::kHighest);
-    } else if (context_.store.get_background_deadline() <= now) {
-      context_.core.schedule(store_job_, qos::Priority::kBulk);
-      store_job_deadline_ = now + kLaggingStoreWaitMax;
-    }
-  }
-
   Duration run_checkpoint_step() {
     context_.core.end_poll();
     context_.members.get_damage_table().save_new_ranges();
@@ -201,7 +188,6 @@ class PollingShard final : public Shard, private io::SocketObserver {
   MediaMonitor media_monitor_;
   qos::Job accept_job_{[this] { return accept_connection(); }};
   qos::Job store_job_{[this] { return run_checkpoint_step(); }};
-  TimePoint store_job_deadline_;
   Timer probe_timer_{[this] { context_.store.probe_device(); }};
 };
 
