@@ -17,7 +17,6 @@
 #include "common/reactor/socket_setup.h"
 #include "common/reactor/thread.h"
 #include "data_plane/client/block_cipher.h"
-#include "data_plane/transport/connection.h"
 
 namespace keel {
 namespace {
@@ -26,7 +25,7 @@ using reactor::FileDescriptor;
 
 constexpr std::size_t kHeaderBytes = 96;  // A typical frame without its data.
 constexpr std::size_t kDataFrameBytes = kHeaderBytes + kBlockBytes;
-constexpr std::size_t kPacketFrameCount = transport::Connection::kPacketBytes / kDataFrameBytes;
+constexpr std::size_t kPacketFrameCount = (64 << 10) / kDataFrameBytes;
 constexpr unsigned kSampleCount = 10'000;
 
 // Collects durations. Their median ignores the stalls of a virtual machine.

@@ -1,5 +1,5 @@
-// Measures data_plane/rpc on loopback between two cores, beside bare UDP and the TCP stream of
-// data_plane/transport. The protocols alternate, and each row is one run.
+// Measures data_plane/rpc on loopback between two cores, beside bare UDP. The
+// protocols alternate, and each row is one run.
 //
 // A lone exchange is the only one in flight, on a random one of 300 or 3,000 connections. Its
 // CPU time is that of the core's working polls; "own" leaves out the port's receive and flush
@@ -117,7 +117,6 @@ void run_cases(const Options& options) {
           run_case<BareProtocol>(options, load, mtu_bytes, "bare");
         run_case<RpcProtocol>(options, load, mtu_bytes, "rpc");
       }
-      if (load.workload.is_bulk) run_case<TcpProtocol>(options, load, 65'536, "tcp");
     }
   }
 }

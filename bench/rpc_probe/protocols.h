@@ -1,12 +1,10 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 
 #include "common/base/assert.h"
 #include "data_plane/rpc/client_connection.h"
 #include "data_plane/rpc/server.h"
-#include "data_plane/transport/connection.h"
 #include "timed_core.h"
 
 // Each protocol has a Server, and a Client that sends it reads or writes. Like a shard, a server
@@ -104,79 +102,6 @@ struct RpcProtocol {
     rpc::Client client_;
     std::vector<rpc::MessageId> last_writes_;
     std::vector<std::unique_ptr<rpc::ClientConnection>> connections_;
-  };
-};
-
-// The TCP stream of data_plane/transport, without its datagrams and its estimators.
-struct TcpProtocol {
-  class End : public transport::Connection {
-   public:
-    End(transport::ConnectionContext& context, std::unique_ptr<io::Socket> socket,
-        std::function<void(const wire::Frame&)> handle_frame)
-        : Connection(context, SIZE_MAX), handle_frame_(std::move(handle_frame)) {
-      attach_socket(std::move(socket));
-    }
-
-    void send_frame(const Workload& workload, const Buffer& data) {
-      send_buffer({.type = wire::MessageType::kRead,
-                   .priority = workload.is_bulk ? qos::Priority::kBulk : qos::Priority::kHighest},
-                  {Bytes{kHead}.subspan(sizeof(wire::FrameHeader))}, data);
-    }
-
-   private:
-    bool on_frame(const wire::Frame& frame) override {
-      handle_frame_(frame);
-      return true;
-    }
-    void on_disconnect() override {}
-
-    const std::function<void(const wire::Frame&)> handle_frame_;
-  };
-
-  class Server final : private io::SocketObserver {
-   public:
-    Server(TimedCore& core, std::unique_ptr<io::Listener> listener, const Workload& workload)
-        : core_(core), listener_(std::move(listener)), workload_(workload) {
-      listener_->set_observer(*this);
-    }
-
-   private:
-    void on_readable() override { core_.scheduler.schedule(accept_job_, qos::Priority::kBulk); }
-    Duration accept_connection() {
-      auto socket = listener_->accept();
-      if (!socket) return {};
-      ends_.emplace_back(context_, std::move(socket), [this, index = ends_.size()](auto& frame) {
-        const Buffer data = core_.buffers.copy(frame.data);
-        ends_[index].send_frame(workload_,
-                                fill_buffer(core_.buffers, workload_.get_reply_block_count()));
-      });
-      return {};
-    }
-
-    TimedCore& core_;
-    const std::unique_ptr<io::Listener> listener_;
-    const Workload& workload_;
-    transport::ConnectionContext context_{core_.scheduler};
-    std::deque<End> ends_;
-    qos::Job accept_job_{[this] { return accept_connection(); }};
-  };
-
-  class Client {
-   public:
-    Client(TimedCore& core, const Endpoint& server, const Workload& workload,
-           ReplyCallback& callback)
-        : workload_(workload),
-          context_(core.scheduler),
-          end_(context_, core.connect(server), [&callback](auto& /*frame*/) { callback(); }) {}
-
-    void send_request(std::size_t /*peer_index*/, const Buffer& data) {
-      end_.send_frame(workload_, data);
-    }
-
-   private:
-    const Workload& workload_;
-    transport::ConnectionContext context_;
-    End end_;
   };
 };
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "common/base/time.h"
-#include "data_plane/transport/connection.h"
+#include "data_plane/transport/frames.h"
 
 namespace keel::client {
 
@@ -28,7 +28,7 @@ class BatchingSlack {
     const Duration stripe_slack = std::min(stripe_queue_times_[stripe_index],
                                            volume_queue_time_ * std::ssize(stripe_queue_times_));
     const Duration volume_slack = std::max(volume_queue_time_, saturation_time) / kQueueTimeDivisor;
-    return std::min(std::max(stripe_slack, volume_slack), transport::Connection::kSlackMax);
+    return std::min(std::max(stripe_slack, volume_slack), transport::kSlackMax);
   }
 
  private:

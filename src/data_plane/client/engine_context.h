@@ -15,11 +15,10 @@ class RequestPipeline;
 struct EngineContext {
   EngineContext(io::Network& network, const EngineOptions& options)
       : buffer_pool(options.preallocated_bytes),
-        connection_pool(network, connections,
+        connection_pool(network, core, buffer_pool,
                         {.random_seed = options.random_seed,
                          .ping_timeout = options.ping_timeout,
                          .skips_backoff = options.skips_backoff,
-                         .skips_startup_window = options.skips_startup_window,
                          .on_version_mismatch = options.on_version_mismatch,
                          .edit_request = options.edit_request}),
         holders{.connection_pool = connection_pool, .buffer_pool = buffer_pool} {}
@@ -31,7 +30,6 @@ struct EngineContext {
   BufferPool buffer_pool;
   qos::CoreScheduler core;
   TimerQueue& timers = core.get_timers();
-  transport::ConnectionContext connections{core};
   transport::ConnectionPool connection_pool;
   replication::HolderContext holders;
   // Tenants share the core's time for encrypting and sending, as they share a shard.

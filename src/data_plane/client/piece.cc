@@ -47,7 +47,7 @@ void Piece::mark_first_part() {
   ++owner_.unsent_request_count;
 }
 
-std::uint8_t Piece::take_cap_flags() {
+wire::Flags Piece::take_cap_flags() {
   if (std::exchange(is_sent_, true)) return 0;
   owner_.unsent_request_count -= is_first_part_;
   owner_.unsent_block_count -= get_transfer_block_count();

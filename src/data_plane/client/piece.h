@@ -96,7 +96,7 @@ class Piece : public replication::StripeOperation,
   replication::OperationList waiters;  // The pieces whose latest conflict is this one.
 
  private:
-  std::uint8_t take_cap_flags() final;
+  wire::Flags take_cap_flags() final;
   void on_blocks(std::span<const wire::ReceivedBlock> blocks) override;
   void on_list(const wire::ReceivedList& list) override;
   void on_completion(StatusCode code, qos::Phase phase) override;
@@ -123,7 +123,7 @@ class Piece : public replication::StripeOperation,
   const bool is_mutation_;
   const bool is_read_modify_write_;
   bool is_first_part_ = false;
-  std::uint8_t cap_flags_ = 0;
+  wire::Flags cap_flags_ = 0;
   bool is_sent_ = false;
   bool is_started_ = false;
   replication::OperationList followers_;

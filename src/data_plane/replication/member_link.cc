@@ -70,7 +70,7 @@ void MemberLink::on_reset() {
   observer_.on_reset(*this);
 }
 
-void MemberLink::record_flags(std::uint8_t flags) {
+void MemberLink::record_flags(wire::Flags flags) {
   reply_time = timers_.get_time();
   reply_flags = flags;
   const bool reports_full = (flags & wire::kFlagFull) != 0;

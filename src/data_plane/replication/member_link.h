@@ -84,7 +84,7 @@ class MemberLink final : private transport::ChannelObserver {
 
   // These four fields describe the member's last reply.
   bool is_full = false;
-  std::uint8_t reply_flags = 0;
+  wire::Flags reply_flags = 0;
   bool has_corrupt_blocks = false;
   TimePoint reply_time;
 
@@ -106,7 +106,7 @@ class MemberLink final : private transport::ChannelObserver {
 
   bool is_excluded() const { return is_lost || timers_.get_time() < retry_time; }
   bool has_left_quorum() const { return confirmed_.accepted_view_id < clean_view_id; }
-  void record_flags(std::uint8_t flags);
+  void record_flags(wire::Flags flags);
   void record_confirmation(const wire::Frame& frame);
   bool has_rolled_back(const wire::FrameHeader& header, const wire::MemberStatus& status) const;
 

@@ -121,6 +121,7 @@ void ReadPath::send_request(MemberLink& link, StripeOperation& operation,
   header.flags |= operation.take_cap_flags();
   header.priority = operation.priority;
   header.slack_us = operation.slack_us;
+  header.is_reserved = operation.is_reserved;
   if (operation.kind == StripeOperation::Kind::kList) {
     header.type = wire::MessageType::kList;
     group_.send_request(link, header, {get_object_bytes(operation.make_list_request())});
@@ -188,7 +189,7 @@ bool ReadPath::handle_first_reply(StripeOperation& operation, MemberLink& link,
     operation.corrupt_slots_ = {};
     operation.reply_member_id = link.member_id;
     operation.shard_times = header.shard_times;
-    if (operation.is_conforming() && header.data_block_count > 0)
+    if (operation.is_conforming() && !frame.data.empty())
       link.channel.record_media_time(header.shard_times.media_us * 1us);
     barrier_count_ -= operation.is_barrier ? 1 : 0;
     confirmer_.record_result(operation, link, header.phase);

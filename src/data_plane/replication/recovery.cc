@@ -177,7 +177,7 @@ void Recovery::start_next_sync(std::uint32_t source_slot) {
   send_sync(*target_, source_slot, 0);
 }
 
-void Recovery::send_sync(MemberLink& target, std::uint32_t source_slot, std::uint8_t flags) {
+void Recovery::send_sync(MemberLink& target, std::uint32_t source_slot, wire::Flags flags) {
   source_slot_ = source_slot;
   const MemberId source_id = group_.get_link(source_slot).member_id;
   if (std::exchange(source_id_, source_id) != source_id) corrupt_block_ = wire::kNoBlock;

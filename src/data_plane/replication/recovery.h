@@ -24,7 +24,7 @@ class Recovery {
   void handle_reset(const MemberLink& link);
 
   // Has `target` pull from the member in `source_slot`. Only the reply to the latest call counts.
-  void send_sync(MemberLink& target, std::uint32_t source_slot, std::uint8_t flags);
+  void send_sync(MemberLink& target, std::uint32_t source_slot, wire::Flags flags);
   // Returns whether `frame` answers the latest send_sync.
   bool handle_sync_reply(const wire::Frame& frame);
 

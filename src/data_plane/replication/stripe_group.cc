@@ -12,16 +12,12 @@ namespace {
 
 constexpr Duration kErrorPenalty = 100ms;
 
-// A queue at the holder's own link, or an overload of the network, delays the other members too.
-constexpr int kSlowLinkDelayFactor = 8;
-// Only data shows whether a link is still slow, so each attempt to use it may delay requests again.
-constexpr Duration kSlowLinkTime = 10s;
-
 }  // namespace
 
 StripeGroup::StripeGroup(transport::ConnectionPool& pool, LinkObserver& observer, Timer& timer,
                          const qos::ServiceCounters& counters, const wire::StripeGrant& grant)
     : pool_(pool),
+      failure_detector_(pool.get_failure_timeout()),
       timers_(pool.get_timers()),
       observer_(observer),
       timer_(timer),
@@ -176,21 +172,12 @@ QuorumDefects StripeGroup::count_defects(Quorum option) const {
 }
 
 void StripeGroup::detect_slow_links() {
-  for (const std::uint32_t slot : link_slots_) {
-    MemberLink* const link = links_[slot].get();
-    const auto is_far_quicker = [&](const MemberLink& other) {
-      return kSlowLinkDelayFactor * other.channel.get_delay() < link->channel.get_delay();
-    };
-    // With three copies, two links may be slow at once.
-    const auto has_quicker_quorum = [&] {
-      const SlotSet other_slots = link_slots_.without(slot);
-      return (other_slots - filter_slots(other_slots, is_far_quicker)).size() <=
-             get_layout().get_copy_count() - kCopyCountMin;
-    };
-    if (link->channel.is_delayed() && has_quicker_quorum())
-      link->slow_link_end = get_time() + kSlowLinkTime;
-    if (get_time() < link->slow_link_end) schedule_step(link->slow_link_end);
-  }
+  std::array<rpc::ClientConnection*, kCandidateSlot + 1> connections{};
+  for (const std::uint32_t slot : link_slots_)
+    connections[slot] = links_[slot]->channel.get_connection();
+  schedule_step(failure_detector_.update(connections, get_layout().get_copy_count(), get_time()));
+  for (const std::uint32_t slot : link_slots_)
+    links_[slot]->channel.set_verdict(failure_detector_.get_verdict(slot));
 }
 
 void StripeGroup::penalize_link(MemberLink& link) {
@@ -222,7 +209,7 @@ void StripeGroup::send_write(MemberLink& link, wire::FrameHeader header, const W
       write.data);
 }
 
-void StripeGroup::send_renewal(MemberLink& link, std::uint8_t flags) {
+void StripeGroup::send_renewal(MemberLink& link, wire::Flags flags) {
   if (link.is_renewing || !link.is_usable()) return;
   link.is_renewing = true;
   if (has_served_) flags |= wire::kFlagConfirm;

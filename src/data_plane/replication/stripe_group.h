@@ -95,10 +95,11 @@ class StripeGroup {
   void send_write(MemberLink& link, wire::FrameHeader header, const Write& write,
                   Sequence previous_sequence = {});
   // Does nothing if the link is not usable or is already renewing.
-  void send_renewal(MemberLink& link, std::uint8_t flags = 0);
+  void send_renewal(MemberLink& link, wire::Flags flags = 0);
 
  private:
   transport::ConnectionPool& pool_;
+  rpc::FailureDetector failure_detector_;
   TimerQueue& timers_;
   LinkObserver& observer_;
   Timer& timer_;

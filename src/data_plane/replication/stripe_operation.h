@@ -58,7 +58,7 @@ class StripeOperation : public ListNode<StripeOperation> {
 
   // Called whenever the operation is sent. Only the first call returns wire::kFlagFirstPart and
   // wire::kFlagWholeBlocks.
-  virtual std::uint8_t take_cap_flags() { return 0; }
+  virtual wire::Flags take_cap_flags() { return 0; }
 
  private:
   friend class ReadConfirmer;

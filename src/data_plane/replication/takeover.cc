@@ -228,7 +228,7 @@ void Takeover::handle_tail_write(MemberLink& link, const wire::Frame& frame, His
   if (frame.header.result == wire::Result::kCorrupt) {
     members_[link.slot].unreadable_sequence = extent.sequence;
   } else if (frame.header.result != wire::Result::kOk ||
-             frame.header.data_block_count != extent.block_count ||
+             frame.get_block_count() != extent.block_count ||
              !wire::parse_blocks(frame, extent.block_count, blocks)) {
     group_.penalize_link(link);
   } else {

@@ -97,13 +97,14 @@ bool WritePath::start_next() {
   unsettled_.push_back(take_front(queued_));
   ++unsettled_write_count_;
   unsettled_block_count_ += extent.get_data_block_count();
-  const std::uint8_t flags = operation.take_cap_flags();
+  const wire::Flags flags = operation.take_cap_flags();
   std::uint32_t sent_count = 0;
   for (const std::uint32_t slot : slots) {
     // A member counts half of a write against the caps, so only the first two count it.
     group_.send_write(group_.get_link(slot),
                       {.type = wire::MessageType::kAppend,
-                       .flags = ++sent_count <= 2 ? flags : std::uint8_t{0},
+                       .is_reserved = operation.is_reserved,
+                       .flags = ++sent_count <= 2 ? flags : 0,
                        .priority = operation.priority,
                        .slack_us = operation.slack_us},
                       operation.write, previous_sequence);

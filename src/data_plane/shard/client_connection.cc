@@ -6,66 +6,43 @@ namespace {
 using wire::MessageType;
 using wire::Result;
 
-// A client that does not read its replies is not read from either.
-constexpr std::size_t kUnsentBytesMax = 8 << 20;
 constexpr std::size_t kSessionCountMax = 1 << 18;
 constexpr std::size_t kQueuedHandshakeCountMax = 1024;
 constexpr Duration kHandshakeCost = 5us;
-constexpr Duration kAuthenticationTimeout = 10s;
 
 }  // namespace
 
 ClientConnection::ClientConnection(ShardContext& context, RequestRouter& router,
-                                   std::unique_ptr<io::Socket> socket,
-                                   transport::DatagramPort& port, const wire::Challenge& challenge,
-                                   std::function<void()> on_close)
-    : Connection(context.connections, kUnsentBytesMax),
-      context_(context),
+                                   rpc::ServerConnection& connection)
+    : context_(context),
       router_(router),
-      challenge_(challenge),
-      on_close_(std::move(on_close)),
-      default_session_(new Session(context, *this, request_rate_)),
-      authentication_timer_([this] { disconnect(); }) {
+      connection_(connection),
+      output_(std::make_shared<rpc::ServerConnection*>(&connection)),
+      default_session_(new Session(context, output_)) {
   ++context.statistics.connection_count;
-  attach_socket(std::move(socket));
-  attach_port(port, challenge);
-  send({.type = MessageType::kHello, .protocol_version = wire::kProtocolVersion},
-       {get_object_bytes(wire::Hello{challenge})});
-  context.timers.schedule(authentication_timer_,
-                          context.timers.get_time() + kAuthenticationTimeout);
 }
 
-ClientConnection::~ClientConnection() { --context_.statistics.connection_count; }
-
-void ClientConnection::on_disconnect() {
+ClientConnection::~ClientConnection() {
+  --context_.statistics.connection_count;
+  *output_ = nullptr;
   for (Handshake& handshake : handshakes_) context_.dispatcher.release(handshake);
-  const auto on_close = on_close_;  // It destroys on_close_.
-  on_close();
+}
+
+void ClientConnection::on_request(const rpc::Message& request) {
+  const auto frame = transport::parse_frame(request);
+  if (!frame || !on_frame(*frame)) connection_.close();
 }
 
 bool ClientConnection::on_frame(const wire::Frame& frame) {
   switch (frame.header.type) {
-    case MessageType::kPing:
-      context_.get_ping_budget(*this).record_ping(ping_sender_, context_.timers.get_time());
-      context_.throttle_monitor.record_ping(context_.timers.get_time());
-      default_session_->send_reply(
-          frame.header, Result::kOk,
-          {get_object_bytes(wire::PingReply{context_.statistics.connection_count})}, {},
-          {.queue_us = wire::to_microseconds(get_input_age())});
-      return true;
     case MessageType::kOpen:
       return handle_open(frame);
     case MessageType::kClose:
       sessions_.close_session(frame.header.channel_id);
+      default_session_->send_reply(frame.header, Result::kOk);
       return true;
     default:
       Session* const session = sessions_.find_session(frame.header.channel_id);
-      if (frame.header.priority == qos::Priority::kBulk) {
-        ping_sender_ = {};  // Bulk connections also ping to measure congestion.
-      } else {
-        context_.get_ping_budget(*this).record_conforming_request(ping_sender_);
-        request_rate_.record_request(context_.timers.get_time());
-      }
       return router_.route(session == nullptr ? *default_session_ : *session, frame);
   }
 }
@@ -83,7 +60,7 @@ bool ClientConnection::handle_open(const wire::Frame& frame) {
   } else {
     Handshake& handshake = handshakes_.emplace_back();
     handshake.connection = this;
-    handshake.session = new Session(context_, *this, request_rate_);
+    handshake.session = new Session(context_, output_);
     sessions_.add_session(frame.header.channel_id, handshake.session);
     handshake.header = frame.header;
     handshake.request = *request;
@@ -96,7 +73,9 @@ bool ClientConnection::handle_open(const wire::Frame& frame) {
 void ClientConnection::run_next_handshake() {
   Handshake& handshake = handshakes_.front();
   context_.dispatcher.release(handshake);
-  if (handshake.session->connection != nullptr) {
+  if (handshake.session->is_closed) {
+    handshake.session->send_reply(handshake.header, Result::kBusy);
+  } else {
     open_session(*handshake.session, handshake.header, handshake.request);
   }
   handshakes_.pop_front();
@@ -113,8 +92,9 @@ Result ClientConnection::authorize(Session& session, const wire::OpenRequest& re
   const wire::Capability& capability = request.capability;
   wire::Digest key = wire::sign_capability(context_.options.node_key, capability);
   if (!request.pull_scope.is_empty()) key = wire::derive_pull_ticket(key, request.pull_scope);
-  if (!wire::verify_proof(key, challenge_, request.proof)) return Result::kDenied;
-  authentication_timer_.cancel();
+  if (!wire::verify_proof(key, connection_.get_binding().client_challenge, request.proof))
+    return Result::kDenied;
+  connection_.mark_authenticated();
   if (capability.stripe_index >= capability.stripe_count ||
       capability.replaced_slot >= capability.get_layout().get_member_count() ||
       capability.volume_block_count > kStripeBlockCountMax) {

@@ -10,12 +10,9 @@ namespace keel::shard {
 
 // The shard's end of a connection from a client core or a peer: the handshake, pings, and the
 // sessions that requests are routed to.
-class ClientConnection final : public transport::Connection {
+class ClientConnection final : public rpc::RequestHandler {
  public:
-  // `on_close` must destroy the connection.
-  ClientConnection(ShardContext& context, RequestRouter& router, std::unique_ptr<io::Socket> socket,
-                   transport::DatagramPort& port, const wire::Challenge& challenge,
-                   std::function<void()> on_close);
+  ClientConnection(ShardContext& context, RequestRouter& router, rpc::ServerConnection& connection);
   ~ClientConnection() override;
 
  private:
@@ -29,8 +26,8 @@ class ClientConnection final : public transport::Connection {
     wire::OpenRequest request;
   };
 
-  bool on_frame(const wire::Frame& frame) override;
-  void on_disconnect() override;
+  void on_request(const rpc::Message& request) override;
+  bool on_frame(const wire::Frame& frame);
 
   bool handle_open(const wire::Frame& frame);
   void run_next_handshake();
@@ -40,15 +37,12 @@ class ClientConnection final : public transport::Connection {
 
   ShardContext& context_;
   RequestRouter& router_;
-  const wire::Challenge challenge_;
-  const std::function<void()> on_close_;
-  PingBudget::RequestRate request_rate_;
+  rpc::ServerConnection& connection_;
+  const std::shared_ptr<rpc::ServerConnection*> output_;
   SessionTable sessions_;
   // Answers pings, and requests on channels that do not exist.
   const SessionPointer default_session_;
   std::list<Handshake> handshakes_;
-  Timer authentication_timer_;
-  PingBudget::Sender ping_sender_;
 };
 
 }  // namespace keel::shard

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "data_plane/wire/frame.h"
 
 namespace keel::shard {
 namespace {
@@ -25,7 +24,7 @@ MediaMonitor::MediaMonitor(Duration slow_threshold, Duration calibrated_latency)
     : slow_threshold_(slow_threshold),
       late_threshold_(std::max(kLateFactor * calibrated_latency, kLateThresholdMin)) {}
 
-std::uint8_t MediaMonitor::update_flags(TimePoint oldest_request_time, TimePoint now) {
+wire::ShardStatus MediaMonitor::update_status(TimePoint oldest_request_time, TimePoint now) {
   // After a pause of the shard, a request is old although the device has had no chance to run it.
   if (oldest_request_time >= now - slow_threshold_) {
     confirmation_time_ = kNever;
@@ -37,8 +36,8 @@ std::uint8_t MediaMonitor::update_flags(TimePoint oldest_request_time, TimePoint
     if (oldest_request_time < now - kHungFactor * slow_threshold_) hung_end_ = now + kHoldTime;
   }
   if (now >= next_sample_time_) sample_request(oldest_request_time, now);
-  if (now < hung_end_) return wire::kFlagHungMedia;
-  return now < slow_end_ || has_high_latency_ ? wire::kFlagSlowMedia : 0;
+  if (now < hung_end_) return wire::kStatusHungMedia;
+  return now < slow_end_ || has_high_latency_ ? wire::kStatusSlow : 0;
 }
 
 TimePoint MediaMonitor::get_next_deadline() const {

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "common/base/time.h"
+#include "data_plane/wire/frame.h"
 
 namespace keel::shard {
 
@@ -13,8 +14,8 @@ class MediaMonitor {
   // `calibrated_latency`.
   MediaMonitor(Duration slow_threshold, Duration calibrated_latency);
 
-  // Returns wire::kFlagHungMedia, wire::kFlagSlowMedia or zero.
-  std::uint8_t update_flags(TimePoint oldest_request_time, TimePoint now);
+  // Returns wire::kStatusHungMedia, wire::kStatusSlow or zero.
+  wire::ShardStatus update_status(TimePoint oldest_request_time, TimePoint now);
   TimePoint get_next_deadline() const;
 
  private:

@@ -57,7 +57,7 @@ void PullRequest::open_channel() {
 
 void PullRequest::advance_state() {
   if (const Result result = check_member(); result != Result::kOk) set_result(result);
-  if (session_->connection == nullptr || has_source_failed()) set_result(Result::kSourceFailed);
+  if (session_->is_closed || has_source_failed()) set_result(Result::kSourceFailed);
   if (result_ || channel_.is_open()) get_context().pull_admission.release(*this);
   if (!result_ && channel_.is_open()) advance();
   // The pulls from a source whose device hangs must not use up the limit that all sources share.

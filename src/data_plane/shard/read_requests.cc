@@ -92,8 +92,15 @@ void ReadRequest::send_blocks() {
     if (state == BlockState::kData) data[data_block_count++] = read_.data.get_block(index);
   }
   if (is_pull) get_context().statistics.sync_sent_bytes += data_block_count * kBlockBytes;
-  finish(Result::kOk, {std::as_bytes(std::span{read_.blocks.data(), read_.block_count})},
-         {data.data(), data_block_count});
+  Buffer blocks;
+  if (data_block_count == read_.data.get_block_count()) {
+    blocks = read_.data.share();
+  } else if (data_block_count > 0) {
+    blocks = get_context().buffer_pool.allocate(data_block_count);
+    for (std::size_t index = 0; index < data_block_count; ++index)
+      std::memcpy(blocks.get_block(index).data(), data[index].data(), kBlockBytes);
+  }
+  finish(Result::kOk, {std::as_bytes(std::span{read_.blocks.data(), read_.block_count})}, blocks);
 }
 
 void ListRequest::start(const wire::Frame& frame) {

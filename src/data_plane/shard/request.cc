@@ -70,7 +70,7 @@ void Request::grant_priority() {
   const bool is_throttled =
       is_change && !is_small && get_context().store.get_write_delay() > Duration{};
   if (is_conforming_ && !follows_bulk_change && !is_throttled) priority = header_.priority;
-  session_->connection->record_request_priority(priority);
+  if (priority != qos::Priority::kBulk) get_context().core.request_short_steps();
 }
 
 // Priority inheritance: this request cannot pass the member's earlier changes. If they all conform,
@@ -127,8 +127,7 @@ void Request::finish_with_status(wire::Result result) {
   release();
 }
 
-void Request::finish(wire::Result result, std::initializer_list<Bytes> body,
-                     transport::Segments data) {
+void Request::finish(wire::Result result, std::initializer_list<Bytes> body, const Buffer& data) {
   session_->send_reply(header_, result, body, data, get_shard_times(), priority);
   release();
 }

@@ -34,8 +34,7 @@ class Request : public Task, public QueuedRequest {
   virtual void execute() {}
 
   // Answers with the member state that header_ holds, and destroys the request.
-  void finish(wire::Result result, std::initializer_list<Bytes> body = {},
-              transport::Segments data = {});
+  void finish(wire::Result result, std::initializer_list<Bytes> body = {}, const Buffer& data = {});
 
   const SessionPointer session_;
   wire::FrameHeader header_;

@@ -5,7 +5,7 @@ namespace {
 
 // Scattered trims may add map pages and free nothing. They leave a part of the reserve to the large
 // trims and the other members that can still free space.
-std::uint8_t get_trim_flags(const store::StoreUsage& usage, const HostedMember& member) {
+wire::Flags get_trim_flags(const store::StoreUsage& usage, const HostedMember& member) {
   if (usage.trim_block_count == 0) return wire::kFlagNoSmallTrims | wire::kFlagNoTrims;
   const std::uint64_t kept_block_count =
       std::min(member.full_trim_count, usage.trim_reserve_block_count / 2);
@@ -32,7 +32,7 @@ void Session::answer_epoch_check(wire::FrameHeader header) const {
   record_arrival(header);
   const qos::Priority priority =
       check_conformance(header, 1) ? header.priority : qos::Priority::kBulk;
-  connection->record_request_priority(priority);
+  if (priority != qos::Priority::kBulk) context.core.request_short_steps();
   context.charge_epoch_check(member->volume->flow);
   copy_member_state(header);
   send_reply(header, wire::Result::kOk, {}, {}, {}, priority);
@@ -45,20 +45,16 @@ void Session::copy_member_state(wire::FrameHeader& header) const {
 }
 
 void Session::send_reply(wire::FrameHeader header, wire::Result result,
-                         std::initializer_list<Bytes> body, transport::Segments data,
-                         const wire::ShardTimes& times, qos::Priority priority) const {
-  if (connection == nullptr) return;
+                         std::initializer_list<Bytes> body, const Buffer& data,
+                         const wire::ShardTimes& times, qos::Priority /*priority*/) const {
+  if (*output == nullptr) return;
+  const rpc::Urgency urgency = transport::get_urgency(header);
   header.result = result;
   header.shard_times = times;
   header.credit_window = context.members.get_credit_window();
   header.shard_times.backlog_block_count =
-      std::min<std::uint64_t>(context.dispatcher.get_backlog_block_count(), UINT16_MAX);
-  const std::uint64_t connection_count =
-      request_rate->is_high(context.timers.get_time()) ? 0 : context.statistics.connection_count;
-  header.shard_times.silence_allowance_ms =
-      context.get_ping_budget(*connection).get_allowance(connection_count) / 1ms;
-  header.flags = (header.flags & wire::kFlagCommit) | context.media_flags;
-  if (context.throttle_monitor.is_throttled()) header.flags |= wire::kFlagSlowMedia;
+      std::min<std::uint64_t>(context.dispatcher.get_backlog_block_count(), UINT32_MAX);
+  header.flags &= wire::kFlagCommit;
   if (has_member()) {
     if (context.members.is_full(*member)) {
       header.flags |= wire::kFlagFull | get_trim_flags(context.store.get_usage(), *member);
@@ -73,7 +69,12 @@ void Session::send_reply(wire::FrameHeader header, wire::Result result,
       header.flags |= wire::kFlagCorruptBlocks;
   }
   if (result == wire::Result::kBusy) ++context.statistics.busy_count;
-  connection->send(header, body, data, priority);
+  const bool has_order = transport::is_ordered(header.type);
+  const rpc::MessageId id =
+      (*output)->send_reply(transport::make_head(header, body), data,
+                            {urgency, has_order ? last_ordered_reply : rpc::MessageId{},
+                             std::min<Duration>(header.slack_us * 1us, transport::kSlackMax)});
+  if (has_order) last_ordered_reply = id;
 }
 
 void Session::send_status(wire::FrameHeader header, wire::Result result,

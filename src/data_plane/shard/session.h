@@ -4,21 +4,19 @@
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <memory>
 
+#include "data_plane/rpc/server.h"
 #include "data_plane/shard/shard_context.h"
 
 namespace keel::shard {
 
 // The shard's end of a channel. Requests keep it alive after the channel closes.
 struct Session : boost::intrusive_ref_counter<Session, boost::thread_unsafe_counter> {
-  Session(ShardContext& shard_context, transport::Connection& client_connection,
-          const PingBudget::RequestRate& connection_request_rate)
-      : context(shard_context),
-        connection(&client_connection),
-        request_rate(&connection_request_rate) {}
+  Session(ShardContext& shard_context, std::shared_ptr<rpc::ServerConnection*> client_output)
+      : context(shard_context), output(std::move(client_output)) {}
 
   bool has_member() const { return member && !member->is_deleted(); }
 
-  void close() { connection = nullptr; }
+  void close() { is_closed = true; }
 
   // These three require has_member().
   // Records what any request tells of its holder, and takes the overhead out of `header`.
@@ -32,7 +30,7 @@ struct Session : boost::intrusive_ref_counter<Session, boost::thread_unsafe_coun
   void copy_member_state(wire::FrameHeader& header) const;
   // Answers the request of `header`, with the member state that `header` holds.
   void send_reply(wire::FrameHeader header, wire::Result result,
-                  std::initializer_list<Bytes> body = {}, transport::Segments data = {},
+                  std::initializer_list<Bytes> body = {}, const Buffer& data = {},
                   const wire::ShardTimes& times = {},
                   qos::Priority priority = qos::Priority::kBulk) const;
   // Answers the request of `header` with the member's present state and status.
@@ -40,8 +38,10 @@ struct Session : boost::intrusive_ref_counter<Session, boost::thread_unsafe_coun
                    qos::Priority priority = qos::Priority::kBulk) const;
 
   ShardContext& context;
-  transport::Connection* connection;            // Null once the channel has closed.
-  const PingBudget::RequestRate* request_rate;  // Valid only while `connection` is set.
+  // It points to null once the connection has ended. A closed channel still gets its replies.
+  const std::shared_ptr<rpc::ServerConnection*> output;
+  bool is_closed = false;
+  mutable rpc::MessageId last_ordered_reply;
   // These are set once the capability is verified.
   std::shared_ptr<HostedMember> member;
   wire::Capability capability;

@@ -10,8 +10,6 @@
 namespace keel::shard {
 namespace {
 
-constexpr Duration kAcceptCost = 10us;
-
 constexpr qos::FlowPolicy kHandshakePolicy{
     .base_iops = 2000, .settings = {.reservation_iops = 2000, .limit_iops = 20'000, .weight = 16}};
 
@@ -32,16 +30,19 @@ double get_recovery_rate(const RecoveryBudget& budget) {
 // Holders send no reads to slow media, so only the shard's own show whether it has recovered.
 constexpr Duration kSlowMediaProbeInterval = 50ms;
 
-class PollingShard final : public Shard, private io::SocketObserver {
+class PollingShard final : public Shard {
  public:
   PollingShard(std::unique_ptr<io::Listener> listener, io::Network& network, store::Store& store,
                BufferPool& buffer_pool, const ShardOptions& options)
       : context_(network, store, buffer_pool, options),
-        listener_(std::move(listener)),
+        server_(std::in_place, context_.core, buffer_pool, std::move(listener),
+                rpc::Server::Options{},
+                [this](rpc::ServerConnection& connection) {
+                  return std::make_unique<ClientConnection>(context_, router_, connection);
+                }),
         scrubber_(context_),
         media_monitor_(options.slow_media_threshold,
                        options.cost_model.saturation_cost + options.cost_model.batching_cost) {
-    listener_->set_observer(*this);
     set_policy(context_.handshake_flow, kHandshakePolicy);
     set_recovery_budget(options.recovery_budget);
     context_.members.collect_lost_ranges();  // Those of the replayed log.
@@ -51,8 +52,9 @@ class PollingShard final : public Shard, private io::SocketObserver {
   bool poll(TimePoint now) override {
     if (context_.store.get_status() != store::StoreStatus::kReady) return close_connections();
     context_.dispatcher.get_cost_estimator().advance_time(now);
-    for (PingBudget& budget : context_.ping_budgets)
-      budget.record_poll(now - context_.core.get_time(), now);
+    if (const std::uint64_t probe_count = server_->get_statistics().probe_count;
+        std::exchange(probe_count_, probe_count) != probe_count)
+      context_.throttle_monitor.record_ping(now);
     context_.throttle_monitor.record_poll(now);
     bool has_worked = context_.core.run_timers(now);
     has_worked |= context_.store.poll_requests(now);
@@ -73,7 +75,7 @@ class PollingShard final : public Shard, private io::SocketObserver {
 
   TimePoint get_next_deadline() const override {
     if (context_.store.get_status() != store::StoreStatus::kReady) {
-      return listener_ ? kImmediately : kNever;
+      return server_ ? kImmediately : kNever;
     }
     return std::min({context_.store.get_next_deadline(), context_.core.get_next_deadline(),
                      context_.dispatcher.get_next_deadline(), media_monitor_.get_next_deadline(),
@@ -136,8 +138,6 @@ class PollingShard final : public Shard, private io::SocketObserver {
   }
 
  private:
-  void on_readable() override { context_.core.schedule(accept_job_, qos::Priority::kBulk); }
-
   Duration run_checkpoint_step() {
     context_.core.end_poll();
     context_.members.get_damage_table().save_new_ranges();
@@ -151,42 +151,26 @@ class PollingShard final : public Shard, private io::SocketObserver {
   }
 
   void check_media(TimePoint now) {
-    context_.media_flags =
-        media_monitor_.update_flags(context_.store.get_oldest_request_time(), now);
-    if (context_.media_flags != 0)
-      context_.timers.schedule(probe_timer_, now + kSlowMediaProbeInterval);
-  }
-
-  Duration accept_connection() {
-    if (auto socket = listener_->accept()) {
-      const std::uint64_t number = ++accepted_count_;
-      connections_.try_emplace(number, context_, router_, std::move(socket), *datagram_port_,
-                               wire::derive_challenge(context_.options.random_seed, number),
-                               [this, number] { connections_.erase(number); });
-    }
-    return kAcceptCost;
+    const wire::ShardStatus media_status =
+        media_monitor_.update_status(context_.store.get_oldest_request_time(), now);
+    server_->set_status(media_status |
+                        (context_.throttle_monitor.is_throttled() ? wire::kStatusSlow : 0));
+    if (media_status != 0) context_.timers.schedule(probe_timer_, now + kSlowMediaProbeInterval);
   }
 
   // A failed store completes nothing, so its clients should fail over at once.
   bool close_connections() {
-    listener_.reset();
-    connections_.clear();
-    datagram_port_.reset();
+    server_.reset();
     return false;
   }
 
   ShardContext context_;
   RequestRouter router_;
-  std::unique_ptr<io::Listener> listener_;
-  std::optional<transport::DatagramPort> datagram_port_{
-      std::in_place, context_.core, listener_->open_packet_port(io::Fragmentation::kAllowed),
-      wire::Sender::kShard};
+  std::optional<rpc::Server> server_;
+  std::uint64_t probe_count_ = 0;
   std::vector<VolumeId> queried_volume_ids_;
-  std::uint64_t accepted_count_ = 0;
-  std::map<std::uint64_t, ClientConnection> connections_;
   Scrubber scrubber_;
   MediaMonitor media_monitor_;
-  qos::Job accept_job_{[this] { return accept_connection(); }};
   qos::Job store_job_{[this] { return run_checkpoint_step(); }};
   Timer probe_timer_{[this] { context_.store.probe_device(); }};
 };

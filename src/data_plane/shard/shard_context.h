@@ -3,7 +3,6 @@
 #include "data_plane/shard/dispatcher.h"
 #include "data_plane/shard/family_sync.h"
 #include "data_plane/shard/member_table.h"
-#include "data_plane/shard/ping_budget.h"
 #include "data_plane/shard/pull_admission.h"
 #include "data_plane/shard/pull_pacer.h"
 #include "data_plane/shard/shard.h"
@@ -26,7 +25,7 @@ struct ShardContext {
         dispatcher(store, core, options.cost_model),
         members(store, dispatcher.get_scheduler(), timers, options.cost_model),
         peer_pool(
-            network, connections,
+            network, core, buffer_pool,
             {.random_seed = to_integer(store.get_store_id()), .ping_timeout = kPeerPingTimeout}) {}
 
   // Returns the cost of reading the blocks of `read`: one device request for each contiguous run.
@@ -82,17 +81,12 @@ struct ShardContext {
     dispatcher.enqueue(flow, task);
   }
 
-  // The pings of bulk clients must not delay the failure detection of the others.
-  PingBudget& get_ping_budget(const transport::Connection& connection) {
-    return ping_budgets[connection.get_input_priority() == qos::Priority::kBulk];
-  }
-
   const ShardOptions options;
   store::Store& store;
   BufferPool& buffer_pool;
   qos::CoreScheduler core;
   TimerQueue& timers = core.get_timers();
-  transport::ConnectionContext connections{core};
+
   Dispatcher dispatcher;
   MemberTable members;
   transport::ConnectionPool peer_pool;
@@ -101,9 +95,8 @@ struct ShardContext {
   PullPacer pull_pacer{timers};
   IntrusiveList<FamilySync, FamilySync> family_syncs;  // In the order of their arrival.
   qos::Flow handshake_flow;
-  std::array<PingBudget, 2> ping_budgets;
+
   ThrottleMonitor throttle_monitor;
-  std::uint8_t media_flags = 0;  // From the MediaMonitor.
   ShardStatistics statistics;
 };
 

@@ -1,1 +1,1 @@
-keel_add_library(transport keel_wire)
+keel_add_library(transport keel_rpc keel_wire)

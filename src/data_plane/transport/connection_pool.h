@@ -6,8 +6,7 @@
 
 namespace keel::transport {
 
-// The outgoing connections of one core: one for each shard and TrafficClass, which batches the
-// frames of all its volumes (journal/shared-connections.md). It must outlive its channels.
+// The outgoing connections of one core, one for each shard. It must outlive its channels.
 class ConnectionPool {
  public:
   struct Options {
@@ -15,24 +14,23 @@ class ConnectionPool {
     Duration ping_timeout{};
     // See client::EngineOptions for the rest.
     bool skips_backoff = false;
-    bool skips_startup_window = false;
     void (*on_version_mismatch)(const Endpoint& shard, std::uint64_t protocol_version) = nullptr;
     std::function<void(wire::FrameHeader&)> edit_request;
   };
 
-  ConnectionPool(io::Network& network, ConnectionContext& context, const Options& options)
-      : network_(network),
-        context_(context),
-        timers_(context.scheduler.get_timers()),
+  ConnectionPool(io::Network& network, qos::CoreScheduler& scheduler, BufferPool& buffers,
+                 const Options& options)
+      : scheduler_(scheduler),
+        timers_(scheduler.get_timers()),
         options_(options),
-        random_(options.random_seed) {}
+        random_(options.random_seed),
+        client_(scheduler, buffers, network, {.random_seed = options.random_seed}) {}
 
-  ShardConnection& get_connection(const ConnectionKey& key) {
-    return connections_.try_emplace(key, *this, key).first->second;
+  ShardConnection& get_connection(const Endpoint& endpoint) {
+    return connections_.try_emplace(endpoint, *this, endpoint).first->second;
   }
-  void destroy_connection(ConnectionKey key) { connections_.erase(key); }
+  void destroy_connection(Endpoint endpoint) { connections_.erase(endpoint); }
 
-  bool skips_startup_window() const { return options_.skips_startup_window; }
   void schedule_retry(Timer& timer, Backoff& backoff) {
     const Duration delay = options_.skips_backoff ? 0ns : backoff.draw_delay(random_);
     timers_.schedule(timer, timers_.get_time() + delay);
@@ -47,33 +45,19 @@ class ConnectionPool {
     if (options_.edit_request) options_.edit_request(header);
   }
 
-  // Returns the port for the address family of `shard`.
-  DatagramPort& get_datagram_port(const Endpoint& shard) {
-    std::optional<DatagramPort>& port = shard.is_ipv4() ? ipv4_port_ : ipv6_port_;
-    if (port) return *port;
-    return port.emplace(
-        context_.scheduler,
-        network_.open_packet_port(shard.is_ipv4() ? kAnyIpv4Endpoint : kAnyIpv6Endpoint,
-                                  io::Fragmentation::kAllowed),
-        wire::Sender::kClient);
-  }
-
-  io::Network& get_network() { return network_; }
-  ConnectionContext& get_context() { return context_; }
+  qos::CoreScheduler& get_scheduler() { return scheduler_; }
+  rpc::Client& get_client() { return client_; }
   TimerQueue& get_timers() { return timers_; }
   RandomEngine& get_random() { return random_; }
-  NetworkEstimate& get_network_estimate() { return network_estimate_; }
+  Duration get_failure_timeout() const { return options_.ping_timeout; }
 
  private:
-  io::Network& network_;
-  ConnectionContext& context_;
+  qos::CoreScheduler& scheduler_;
   TimerQueue& timers_;
   const Options options_;
-  NetworkEstimate network_estimate_{options_.ping_timeout};
   RandomEngine random_;
-  std::optional<DatagramPort> ipv4_port_;
-  std::optional<DatagramPort> ipv6_port_;
-  std::map<ConnectionKey, ShardConnection> connections_;
+  rpc::Client client_;
+  std::map<Endpoint, ShardConnection> connections_;
 };
 
 }  // namespace keel::transport

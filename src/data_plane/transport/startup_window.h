@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "common/base/time.h"
-#include "data_plane/transport/congestion_detector.h"
+#include "data_plane/transport/health.h"
 
 namespace keel::transport {
 

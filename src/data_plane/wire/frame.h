@@ -12,17 +12,14 @@
 #include "data_plane/qos/priority.h"
 #include "data_plane/qos/service.h"
 
-// A frame is a FrameHeader, a body (see messages.h) and whole data
-// blocks. Every request except kClose has exactly one reply, of the same type,
-// unless its channel or connection closes first.
+// A frame is one rpc message: a FrameHeader, a body (see messages.h) and whole data blocks. Every
+// request has exactly one reply, of the same type, unless its connection ends first.
 
 namespace keel::wire {
 
 enum class MessageType : std::uint8_t {
-  // Connections and channels. A channel is one client's access to one member.
-  kHello = 1,  // The shard's first frame, and its only one that is not a reply.
-  kPing,
-  kOpen,
+  // A channel is one client's access to one member.
+  kOpen = 1,
   kClose,
 
   // From the lease holder to a member.
@@ -56,36 +53,42 @@ enum class Result : std::uint8_t {
   kSourceFailed,  // The source of kSync or kRepair is unreachable or refused.
 };
 
-// Flags of requests. A reply repeats them.
+using Flags = std::uint32_t;
+
+// Flags of requests.
 // The first two say what the caps count, and are absent when a request is sent again.
-inline constexpr std::uint8_t kFlagFirstPart = 1U << 0;    // Starts an application request.
-inline constexpr std::uint8_t kFlagWholeBlocks = 1U << 7;  // The application transfers every byte.
+inline constexpr Flags kFlagFirstPart = 1U << 0;    // Starts an application request.
+inline constexpr Flags kFlagWholeBlocks = 1U << 1;  // The application transfers every byte.
 // A sync that I/O waits for, and that runs in the volume's class.
-inline constexpr std::uint8_t kFlagUrgent = 1U << 1;
-inline constexpr std::uint8_t kFlagCommit = 1U << 2;  // kRenew: make the member's state durable.
-// kRenew to a witness: all replicas have accepted this view, so its tail is obsolete.
-inline constexpr std::uint8_t kFlagCleanView = 1U << 6;
-// kRenew: the holder has had an accepted view, and the member has all that it reported to it.
-inline constexpr std::uint8_t kFlagConfirm = 1U << 3;
+inline constexpr Flags kFlagUrgent = 1U << 2;
 // A pull of writes that a new snapshot kept from being forwarded. It runs in the volume's class
 // too.
-inline constexpr std::uint8_t kFlagCatchUp = 1U << 4;
+inline constexpr Flags kFlagCatchUp = 1U << 3;
+inline constexpr Flags kVolumeClassFlags = kFlagUrgent | kFlagCatchUp;
+inline constexpr Flags kFlagCommit = 1U << 4;  // kRenew: make the member's state durable.
+// kRenew to a witness: all replicas have accepted this view, so its tail is obsolete.
+inline constexpr Flags kFlagCleanView = 1U << 5;
+// kRenew: the holder has had an accepted view, and the member has all that it reported to it.
+inline constexpr Flags kFlagConfirm = 1U << 6;
+// kRenew to a replica: a quorum without it has accepted this view, so its tail is obsolete.
+inline constexpr Flags kFlagExcluded = 1U << 7;
 // kRead and kList: a stale replica or a witness answers too. The blocks of the reply include every
 // write up to its settled_through, except that a witness omits those up to its delta_base.
-inline constexpr std::uint8_t kFlagPartial = 1U << 5;
-// kRenew to a replica: a quorum without it has accepted this view, so its tail is obsolete.
-inline constexpr std::uint8_t kFlagExcluded = 1U << 5;
-inline constexpr std::uint8_t kVolumeClassFlags = kFlagUrgent | kFlagCatchUp;
+inline constexpr Flags kFlagPartial = 1U << 8;
+
 // Flags of replies, which also repeat kFlagCommit.
-inline constexpr std::uint8_t kFlagSlowMedia = 1U << 3;
-inline constexpr std::uint8_t kFlagFull = 1U << 4;  // Sequence no new data for this member.
-inline constexpr std::uint8_t kFlagCorruptBlocks = 1U << 5;
-inline constexpr std::uint8_t kFlagHungMedia = 1U << 6;
-inline constexpr std::uint8_t kFlagReclaiming = 1U << 7;  // With kFlagFull: space may return soon.
+inline constexpr Flags kFlagCorruptBlocks = 1U << 16;
+inline constexpr Flags kFlagFull = 1U << 17;        // Sequence no new data for this member.
+inline constexpr Flags kFlagReclaiming = 1U << 18;  // With kFlagFull: space may return soon.
 // With kFlagFull: sequence no trims below kLargeTrimBlockCount, or none at all.
-inline constexpr std::uint8_t kFlagNoSmallTrims = 1U << 0;
-inline constexpr std::uint8_t kFlagNoTrims = 1U << 1;
+inline constexpr Flags kFlagNoSmallTrims = 1U << 19;
+inline constexpr Flags kFlagNoTrims = 1U << 20;
 inline constexpr std::uint64_t kLargeTrimBlockCount = 1024;
+
+// The bits of a shard's status, which each of its packets carries. See rpc::Server::set_status.
+using ShardStatus = std::uint16_t;
+inline constexpr ShardStatus kStatusSlow = 1U << 0;  // Slow media, or a throttled CPU.
+inline constexpr ShardStatus kStatusHungMedia = 1U << 1;
 
 // Credit is counted in blocks, and a request without data costs one. A channel sends requests while
 // its unanswered credit is below the window that the shard last granted.
@@ -94,15 +97,13 @@ inline constexpr std::uint32_t kCreditWindowMax = 128;
 
 inline constexpr std::size_t kBodyBytesMax = 20 << 10;
 
-// Where a shard spent the time between reading a request and writing its reply. The times are zero
-// unless the scheduler dispatched the request, or it is a kPing.
+// Where a shard spent the time between receiving a request and sending its reply. The times are
+// zero unless the scheduler dispatched the request.
 struct ShardTimes {
-  std::uint32_t queue_us;  // Until the dispatch. kPing: a bound on its wait in the socket.
+  std::uint32_t queue_us;  // Until the dispatch.
   std::uint32_t media_us;  // From then on: the device queue, the media and the group commit.
   // The cause of queue_us: the blocks of all volumes that compete in the scheduler at the reply.
-  std::uint16_t backlog_block_count;
-  // The shard is so busy that the client must extend its timeouts for silences by this much.
-  std::uint16_t silence_allowance_ms;
+  std::uint32_t backlog_block_count;
 };
 
 inline std::uint32_t to_microseconds(Duration duration) {
@@ -110,15 +111,13 @@ inline std::uint32_t to_microseconds(Duration duration) {
 }
 
 struct FrameHeader {
-  std::uint32_t checksum = 0;  // CRC32C of the rest of the header and the body
-  // Of the last three fields and the body. Every protocol version has this field count from
-  // byte 64.
-  std::uint16_t length_bytes = 0;
-  std::uint8_t data_block_count = 0;  // The body has each block's checksum.
   MessageType type{};
+  // 1 if the request is within a reservation, so that it and its reply skip the network's window.
+  std::uint8_t is_reserved = 0;
+  std::uint16_t padding = 0;
   std::uint32_t channel_id = 0;
-  std::uint8_t flags = 0;
-  std::uint8_t credit = 0;  // A reply returns its request's credit.
+  Flags flags = 0;
+  std::uint16_t credit = 0;  // A reply returns its request's credit.
   Result result = Result::kOk;
   qos::Phase phase = qos::Phase::kWeight;  // Replies: the phase that served the request.
   std::uint64_t request_id = 0;            // A reply repeats it.
@@ -136,26 +135,16 @@ struct FrameHeader {
   // How long a bulk frame may wait for others to share its packet. A reply repeats it.
   // In a conforming request: what the volume's last small one spent outside the shard's media.
   std::uint16_t slack_us = 0;
-  std::uint64_t protocol_version = 0;  // Only in kHello.
-  // Each side of a connection numbers its frames from zero. Both fields hold the low 32 bits.
-  std::uint32_t frame_index = 0;
-  std::uint32_t received_frame_count = 0;  // Acknowledges the peer's frames.
-
-  static constexpr std::size_t kCountedFieldBytes = 16;
-  // The result exceeds kBodyBytesMax if length_bytes is too small.
-  std::size_t get_body_bytes() const { return length_bytes - kCountedFieldBytes; }
-  std::size_t get_data_bytes() const { return std::size_t{data_block_count} * kBlockBytes; }
-  void set_body_bytes(std::size_t body_bytes) { length_bytes = kCountedFieldBytes + body_bytes; }
 };
-static_assert(Packed<FrameHeader> && sizeof(FrameHeader) == 80);
-
-inline constexpr std::size_t kFrameBytesMax = sizeof(FrameHeader) + kBodyBytesMax + kChunkBytes;
+static_assert(Packed<FrameHeader> && sizeof(FrameHeader) == 64);
 
 // A received frame. Its spans are valid until its handler returns.
 struct Frame {
+  std::uint32_t get_block_count() const { return data.size() / kBlockBytes; }
+
   FrameHeader header;
   Bytes body;
-  Bytes data;
+  Bytes data;  // The body has each block's checksum.
 };
 
 // Consumes a body from the front. Bodies are not aligned, so values are copied out.

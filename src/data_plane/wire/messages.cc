@@ -36,7 +36,7 @@ bool is_valid_extent(const Extent& extent, std::uint64_t end_block) {
 std::optional<ReceivedWrite> parse_write(const Frame& frame, std::uint64_t stripe_block_count) {
   ReceivedWrite write{};
   BodyReader reader{frame.body};
-  const std::uint32_t block_count = frame.header.data_block_count;
+  const std::uint32_t block_count = frame.get_block_count();
   if (!reader.read(write.request) || !is_valid_write(write.request.extent, stripe_block_count) ||
       write.request.extent.get_data_block_count() != block_count ||
       !reader.read_array(std::span{write.checksums.data(), block_count})) {

@@ -17,15 +17,6 @@ namespace keel::wire {
 
 inline constexpr std::uint64_t kProtocolVersion = 4;
 
-// kHello. Every protocol version keeps the layout of its header and of protocol_version.
-struct Hello {
-  Challenge challenge{};
-};
-
-struct PingReply {
-  std::uint64_t connection_count = 0;  // Of the shard. Its clients share a budget of probes.
-};
-
 // kOpen. Repeating it on an open channel replaces the channel's capability.
 struct OpenRequest {
   MemberId member_id{};

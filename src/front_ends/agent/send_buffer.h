@@ -9,7 +9,6 @@
 
 #include "common/base/prefetch.h"
 #include "common/io/network.h"
-#include "data_plane/transport/connection.h"
 
 namespace keel::agent {
 
@@ -17,7 +16,7 @@ namespace keel::agent {
 // the idle cores that send them. The owner claims it for as long as it uses it.
 class alignas(kCacheLineBytes) SendBuffer {
  public:
-  static constexpr std::size_t kPacketBytes = transport::Connection::kPacketBytes;
+  static constexpr std::size_t kPacketBytes = (64 << 10) - 128;
   static constexpr std::uint32_t kPacketCountMax = 4;
 
   // Returns false if it has an owner. `descriptor` must stay open until release().

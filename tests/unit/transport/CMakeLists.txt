@@ -1,1 +1,0 @@
-keel_add_test(transport keel_transport)
