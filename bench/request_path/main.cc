@@ -77,7 +77,6 @@ class Node {
     listener_ = listener.get();
     shard_ = shard::create_shard(std::move(listener), network_, *store_, buffer_pool_,
                                  {.node_key = kNodeKey,
-                                  .random_seed = {static_cast<std::uint8_t>(index + 1)},
                                   .cost_model = {.media_read = 5us,
                                                  .media_write = 5us,
                                                  .media_read_per_block = 2us,

@@ -43,7 +43,6 @@ class ScratchShard {
     const qos::CostModel::Line cost{.per_request = 1us, .per_block = 1us};
     shard_ = shard::create_shard(std::move(listener.listener), reactor_, *store_, buffer_pool_,
                                  {.node_key = node_key_,
-                                  .random_seed = generate_random<wire::Digest>(),
                                   .cost_model = media::build_cost_model({cost, cost}, {}, {}),
                                   .slow_media_threshold = kTimeout});
     reactor_.add_poller(*shard_);

@@ -1,5 +1,7 @@
 #include "node/node_metrics.h"
 
+#include "control_plane/metrics/network_metrics.h"
+
 namespace keel::node {
 namespace {
 
@@ -76,6 +78,8 @@ void add_node_metrics(MetricSet& metrics, const std::string& node_name, const No
                         shard.map_miss_count, labels);
     add_store_metrics(metrics, shard.heartbeat, labels);
     add_recovery_metrics(metrics, shard, labels);
+    add_network_metrics(metrics, shard.network.server, add_label(labels, "role", "server"));
+    add_network_metrics(metrics, shard.network.client, add_label(labels, "role", "client"));
   }
 }
 

@@ -6,7 +6,6 @@
 #include "common/reactor/socket_setup.h"
 #include "data_plane/shard/inventory.h"
 #include "keel/status.h"
-#include "node/random.h"
 #include "node/shard_device.h"
 
 namespace keel::node {
@@ -217,7 +216,6 @@ void ShardRunner::start_serving(const api::StoreDirective& directive) {
   shard_ =
       shard::create_shard(network_.listen(reactor_, endpoint_), reactor_, *store_, buffer_pool_,
                           {.node_key = directive.node_key,
-                           .random_seed = generate_random<wire::Digest>(),
                            .cost_model = resources_.cost_model,
                            .recovery_budget = directive.recovery_budget,
                            .scrub_interval = node_.scrub_interval});
@@ -275,28 +273,30 @@ ShardReport ShardRunner::build_report() const {
   const ShardResources resources =
       shard_ != nullptr ? resources_.limit_capacity(shard_->get_sustained_iops()) : resources_;
   // A capacity of 0, from a very slow or full disk, would invalidate the node's whole heartbeat.
-  return {.heartbeat =
-              {
-                  .store_id = store_->get_store_id(),
-                  .generation = get_durable_generation(),
-                  .endpoint = endpoint_,
-                  .capacity_iops = std::max<std::uint64_t>(resources.capacity_iops, 1),
-                  .replica_cost_percent = resources_.cost_model.get_replica_cost_percent(),
-                  .capacity_bytes =
-                      std::max<std::uint64_t>(usage.capacity_block_count * kBlockBytes, 1),
-                  .used_bytes = (usage.capacity_block_count - usage.free_block_count) * kBlockBytes,
-                  .reconciled_revision = store_->get_reconciled_revision(),
-                  .statistics = shard_ != nullptr ? shard_->get_statistics() : ShardStatistics{},
-                  .overcommitted_iops = resources.overcommitted_iops,
-                  .has_slow_device = device_->is_slow(),
-                  .is_waiting_for_space =
-                      device_->is_waiting_for_space() ? std::optional{true} : std::nullopt,
-                  .has_failing_device =
-                      store_->has_failing_device() ? std::optional{true} : std::nullopt,
-              },
-          .is_serving = shard_ != nullptr,
-          .recovery_budget = recovery_budget_,
-          .map_miss_count = store_->get_map_miss_count()};
+  return {
+      .heartbeat =
+          {
+              .store_id = store_->get_store_id(),
+              .generation = get_durable_generation(),
+              .endpoint = endpoint_,
+              .capacity_iops = std::max<std::uint64_t>(resources.capacity_iops, 1),
+              .replica_cost_percent = resources_.cost_model.get_replica_cost_percent(),
+              .capacity_bytes =
+                  std::max<std::uint64_t>(usage.capacity_block_count * kBlockBytes, 1),
+              .used_bytes = (usage.capacity_block_count - usage.free_block_count) * kBlockBytes,
+              .reconciled_revision = store_->get_reconciled_revision(),
+              .statistics = shard_ != nullptr ? shard_->get_statistics() : ShardStatistics{},
+              .overcommitted_iops = resources.overcommitted_iops,
+              .has_slow_device = device_->is_slow(),
+              .is_waiting_for_space =
+                  device_->is_waiting_for_space() ? std::optional{true} : std::nullopt,
+              .has_failing_device =
+                  store_->has_failing_device() ? std::optional{true} : std::nullopt,
+          },
+      .is_serving = shard_ != nullptr,
+      .recovery_budget = recovery_budget_,
+      .map_miss_count = store_->get_map_miss_count(),
+      .network = shard_ != nullptr ? shard_->get_network_statistics() : shard::NetworkStatistics{}};
 }
 
 }  // namespace keel::node

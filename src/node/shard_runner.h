@@ -21,6 +21,7 @@ struct ShardReport {
   std::optional<api::OfflineShard> offline;  // If it is set, `heartbeat` is unused.
   RecoveryBudget recovery_budget;
   std::uint64_t map_miss_count = 0;
+  shard::NetworkStatistics network;
   TimePoint time = BootClock::now();
   std::optional<api::StoreInventory> inventory;
   std::vector<api::MemberAllocation> allocations;  // A serving shard lists all its replicas.

@@ -21,6 +21,10 @@ class PollingEngine final : public Engine {
   }
 
   qos::CoreScheduler& get_core_scheduler() override { return context_.core; }
+  const rpc::Statistics& get_network_statistics() const override {
+    return context_.connection_pool.get_statistics();
+  }
+  void reset_connections() override { context_.connection_pool.reset_connections(); }
 
   // Leases rely on this order. What a completion callback submits and what a reply reveals is acted
   // on in the next poll, so with a time that was read after it, even if the process was paused.

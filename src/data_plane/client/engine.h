@@ -8,6 +8,7 @@
 #include "common/io/poller.h"
 #include "common/model/volume_activity.h"
 #include "data_plane/qos/core_scheduler.h"
+#include "data_plane/rpc/statistics.h"
 #include "data_plane/wire/frame.h"
 #include "data_plane/wire/lease.h"
 #include "keel/request.h"
@@ -18,7 +19,7 @@ namespace keel::client {
 struct EngineOptions {
   std::uint64_t random_seed = 0;  // For backoff jitter.
   std::size_t preallocated_bytes = std::size_t{8} << 20;
-  // How long a shard may leave a ping unanswered, beyond its usual round-trip time.
+  // The least time for which a shard must leave probes unanswered before its members fail.
   Duration ping_timeout = 40ms;
   // Repeats a failed connection or handshake at once. That finds a restarted shard up to a second
   // sooner, and is off because the client spins for as long as the shard is down. Set it only to
@@ -121,6 +122,9 @@ class Engine : public io::Poller {
 
   // For the other work of the core, which poll() then runs too.
   virtual qos::CoreScheduler& get_core_scheduler() = 0;
+  virtual const rpc::Statistics& get_network_statistics() const = 0;
+  // Ends its connections to shards, which it then opens again. It is a fault for tests.
+  virtual void reset_connections() = 0;
 };
 
 std::unique_ptr<Engine> create_engine(io::Network& network, const EngineOptions& options);

@@ -60,6 +60,11 @@ void ClientConnection::reset() {
   client_.get_timers().schedule(timer_, get_time());
 }
 
+void ClientConnection::report_violation() {
+  ++client_.statistics_.protocol_violation_count;
+  reset();
+}
+
 void ClientConnection::handle_packet(const PacketHeader& header, Bytes packet, const Path& source) {
   if (is_reset_due_) return;
   const Bytes body = packet.subspan(sizeof(header));
@@ -121,10 +126,7 @@ void ClientConnection::on_missing_packets(std::uint32_t packet_count) {
 void ClientConnection::on_message(const Message& message) {
   if (is_reset_due_) return;
   const std::size_t index = get_index(message.urgency);
-  if (unanswered_counts_[index] == 0) {
-    ++client_.statistics_.protocol_violation_count;
-    return reset();
-  }
+  if (unanswered_counts_[index] == 0) return report_violation();
   --unanswered_counts_[index];
   backoff_counts_[index] = 0;
   observer_.on_reply(message);

@@ -41,8 +41,10 @@ class ClientConnection final : public Connection {
   const Binding& get_binding() const { return binding_; }
   const Agreement& get_agreement() const { return agreement_; }
   MessageId send_request(HeadParts head, const Buffer& data, const SendOptions& options);
-  // Disconnects once the present job or timer has returned, for example after a wrong proof.
+  // Disconnects once the present job or timer has returned.
   void reset();
+  // Counts a malformed reply or a wrong proof, and resets the connection.
+  void report_violation();
 
   // Whether the server owes a packet that has taken longer than 98% of them do, or is not
   // connected. A request that waits in the server is no such debt, once a probe has found it there.

@@ -43,6 +43,11 @@ void ServerConnection::close() {
   server_.get_timers().schedule(server_.close_timer_, get_time());
 }
 
+void ServerConnection::report_violation() {
+  ++server_.statistics_.protocol_violation_count;
+  close();
+}
+
 void ServerConnection::on_message(const Message& message) {
   if (is_closed_) return;
   if (!handler_) handler_ = server_.create_handler_(*this);
@@ -124,10 +129,14 @@ Server::Server(qos::CoreScheduler& scheduler, BufferPool& buffers,
 }
 
 Server::~Server() {
+  close_connections();
+  destroy_closed_connections();
+}
+
+void Server::close_connections() {
   for (Connection* const connection : get_connections()) {
     if (connection != nullptr) static_cast<ServerConnection*>(connection)->close();
   }
-  destroy_closed_connections();
 }
 
 void Server::set_status(std::uint16_t status) {

@@ -39,6 +39,8 @@ class ServerConnection final : public Connection {
   void mark_authenticated() { is_authenticated_ = true; }
   // Ends the connection once the present job or timer has returned.
   void close();
+  // Counts a malformed request, and closes the connection.
+  void report_violation();
 
  private:
   friend class Server;
@@ -90,6 +92,7 @@ class Server final : public Multiplexer {
   // Every packet carries `status`. A bit that becomes set is sent at once to all active clients,
   // because their requests may all be waiting.
   void set_status(std::uint16_t status);
+  void close_connections();
   std::uint64_t get_held_bytes() const { return held_bytes_; }
 
  private:

@@ -23,7 +23,7 @@ struct Statistics {
   std::uint64_t incompatible_handshake_count = 0;
 
   // Connections that were closed, by cause.
-  std::uint64_t protocol_violation_count = 0;  // An authentic packet was malformed.
+  std::uint64_t protocol_violation_count = 0;  // A malformed message, or a wrong proof.
   std::uint64_t expired_connection_count = 0;
   std::uint64_t evicted_connection_count = 0;  // For the server's limits on memory or connections.
 };

@@ -17,23 +17,22 @@ ClientConnection::ClientConnection(ShardContext& context, RequestRouter& router,
     : context_(context),
       router_(router),
       connection_(connection),
-      output_(std::make_shared<rpc::ServerConnection*>(&connection)),
-      default_session_(new Session(context, output_)) {
+      default_session_(create_session()) {
   ++context.statistics.connection_count;
 }
 
 ClientConnection::~ClientConnection() {
   --context_.statistics.connection_count;
-  *output_ = nullptr;
+  for (Session& session : live_sessions_) session.connection = nullptr;
   for (Handshake& handshake : handshakes_) context_.dispatcher.release(handshake);
 }
 
 void ClientConnection::on_request(const rpc::Message& request) {
   const auto frame = transport::parse_frame(request);
-  if (!frame || !on_frame(*frame)) connection_.close();
+  if (!frame || !handle_request(*frame)) connection_.report_violation();
 }
 
-bool ClientConnection::on_frame(const wire::Frame& frame) {
+bool ClientConnection::handle_request(const wire::Frame& frame) {
   switch (frame.header.type) {
     case MessageType::kOpen:
       return handle_open(frame);
@@ -50,24 +49,41 @@ bool ClientConnection::on_frame(const wire::Frame& frame) {
 bool ClientConnection::handle_open(const wire::Frame& frame) {
   const auto request = wire::read_body<wire::OpenRequest>(frame);
   if (!request) return false;
-  if (const SessionPointer session = sessions_.find_session(frame.header.channel_id)) {
+  const std::uint32_t channel_id = frame.header.channel_id;
+  const auto capability = wire::decode_capability(frame.body.subspan(sizeof(*request)));
+  if (!capability) {
+    // It may have a field of a later release, which is no reason to end the other channels.
+    sessions_.close_session(channel_id);
+    default_session_->send_reply(frame.header, Result::kInvalid);
+    return true;
+  }
+  Handshake handshake;
+  handshake.connection = this;
+  handshake.session = sessions_.find_session(channel_id);
+  handshake.header = frame.header;
+  handshake.request = *request;
+  handshake.capability = *capability;
+  handshake.cost = kHandshakeCost;
+  if (handshake.session) {
     // A new capability must take effect before the requests that follow it.
-    if (!session->member) return false;
-    open_session(*session, frame.header, *request);
+    if (!handshake.session->member) return false;
+    open_session(handshake);
   } else if (handshakes_.size() == kQueuedHandshakeCountMax ||
              sessions_.get_size() == kSessionCountMax) {
     default_session_->send_reply(frame.header, Result::kBusy);
   } else {
-    Handshake& handshake = handshakes_.emplace_back();
-    handshake.connection = this;
-    handshake.session = new Session(context_, output_);
-    sessions_.add_session(frame.header.channel_id, handshake.session);
-    handshake.header = frame.header;
-    handshake.request = *request;
-    handshake.cost = kHandshakeCost;
-    context_.dispatcher.enqueue(context_.handshake_flow, handshake);
+    handshake.session = create_session();
+    sessions_.add_session(channel_id, handshake.session);
+    context_.dispatcher.enqueue(context_.handshake_flow,
+                                handshakes_.emplace_back(std::move(handshake)));
   }
   return true;
+}
+
+SessionPointer ClientConnection::create_session() {
+  SessionPointer session{new Session(context_, connection_)};
+  live_sessions_.push_back(*session);
+  return session;
 }
 
 void ClientConnection::run_next_handshake() {
@@ -76,25 +92,38 @@ void ClientConnection::run_next_handshake() {
   if (handshake.session->is_closed) {
     handshake.session->send_reply(handshake.header, Result::kBusy);
   } else {
-    open_session(*handshake.session, handshake.header, handshake.request);
+    open_session(handshake);
   }
   handshakes_.pop_front();
 }
 
-void ClientConnection::open_session(Session& session, const wire::FrameHeader& header,
-                                    const wire::OpenRequest& request) {
-  const Result result = authorize(session, request);
-  session.send_status(header, result);
-  if (result != Result::kOk) sessions_.close_session(header.channel_id);
+void ClientConnection::open_session(const Handshake& handshake) {
+  const wire::OpenRequest& request = handshake.request;
+  const rpc::Binding& binding = connection_.get_binding();
+  wire::Digest key = wire::sign_capability(context_.options.node_key, handshake.capability);
+  if (!request.pull_scope.is_empty()) key = wire::derive_pull_ticket(key, request.pull_scope);
+  Result result = Result::kDenied;
+  if (wire::verify_proof(key, binding.client_challenge, request.proof)) {
+    connection_.mark_authenticated();
+    result = assign_member(handshake);
+  }
+
+  Session& session = *handshake.session;
+  wire::FrameHeader header = handshake.header;
+  if (result != Result::kOk) {
+    session.send_reply(header, result);
+    return sessions_.close_session(header.channel_id);
+  }
+  session.copy_member_state(header);
+  const wire::OpenReply reply{session.member->get_protocol().get_status(),
+                              wire::compute_proof(key, binding.server_challenge)};
+  session.send_reply(header, result, {get_object_bytes(reply)});
 }
 
-Result ClientConnection::authorize(Session& session, const wire::OpenRequest& request) {
-  const wire::Capability& capability = request.capability;
-  wire::Digest key = wire::sign_capability(context_.options.node_key, capability);
-  if (!request.pull_scope.is_empty()) key = wire::derive_pull_ticket(key, request.pull_scope);
-  if (!wire::verify_proof(key, connection_.get_binding().client_challenge, request.proof))
-    return Result::kDenied;
-  connection_.mark_authenticated();
+Result ClientConnection::assign_member(const Handshake& handshake) {
+  Session& session = *handshake.session;
+  const wire::OpenRequest& request = handshake.request;
+  const wire::Capability& capability = handshake.capability;
   if (capability.stripe_index >= capability.stripe_count ||
       capability.replaced_slot >= capability.get_layout().get_member_count() ||
       capability.volume_block_count > kStripeBlockCountMax) {

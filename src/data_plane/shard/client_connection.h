@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <list>
 
 #include "data_plane/shard/request_router.h"
@@ -8,8 +7,8 @@
 
 namespace keel::shard {
 
-// The shard's end of a connection from a client core or a peer: the handshake, pings, and the
-// sessions that requests are routed to.
+// The shard's end of a connection from a client core or a peer: it authorizes channels, and
+// routes requests to their sessions.
 class ClientConnection final : public rpc::RequestHandler {
  public:
   ClientConnection(ShardContext& context, RequestRouter& router, rpc::ServerConnection& connection);
@@ -24,24 +23,25 @@ class ClientConnection final : public rpc::RequestHandler {
     SessionPointer session;
     wire::FrameHeader header;
     wire::OpenRequest request;
+    wire::Capability capability;
   };
 
   void on_request(const rpc::Message& request) override;
-  bool on_frame(const wire::Frame& frame);
-
+  // Both return false if the request violates the protocol.
+  bool handle_request(const wire::Frame& frame);
   bool handle_open(const wire::Frame& frame);
+
+  SessionPointer create_session();
   void run_next_handshake();
-  void open_session(Session& session, const wire::FrameHeader& header,
-                    const wire::OpenRequest& request);
-  wire::Result authorize(Session& session, const wire::OpenRequest& request);
+  void open_session(const Handshake& handshake);
+  wire::Result assign_member(const Handshake& handshake);
 
   ShardContext& context_;
   RequestRouter& router_;
   rpc::ServerConnection& connection_;
-  const std::shared_ptr<rpc::ServerConnection*> output_;
   SessionTable sessions_;
-  // Answers pings, and requests on channels that do not exist.
-  const SessionPointer default_session_;
+  IntrusiveList<Session, Session> live_sessions_;  // Including the closed ones that have requests.
+  const SessionPointer default_session_;  // Answers requests on channels that do not exist.
   std::list<Handshake> handshakes_;
 };
 

@@ -123,12 +123,12 @@ void Request::start_work() {
 }
 
 void Request::finish_with_status(wire::Result result) {
-  session_->send_status(header_, result, priority);
+  session_->send_status(header_, result);
   release();
 }
 
 void Request::finish(wire::Result result, std::initializer_list<Bytes> body, const Buffer& data) {
-  session_->send_reply(header_, result, body, data, get_shard_times(), priority);
+  session_->send_reply(header_, result, body, data, get_shard_times());
   release();
 }
 

@@ -28,14 +28,12 @@ bool Session::check_conformance(const wire::FrameHeader& header, std::uint32_t b
                                                       context.timers.get_time());
 }
 
-void Session::answer_epoch_check(wire::FrameHeader header) const {
+void Session::answer_epoch_check(wire::FrameHeader header) {
   record_arrival(header);
-  const qos::Priority priority =
-      check_conformance(header, 1) ? header.priority : qos::Priority::kBulk;
-  if (priority != qos::Priority::kBulk) context.core.request_short_steps();
+  if (check_conformance(header, 1)) context.core.request_short_steps();
   context.charge_epoch_check(member->volume->flow);
   copy_member_state(header);
-  send_reply(header, wire::Result::kOk, {}, {}, {}, priority);
+  send_reply(header, wire::Result::kOk);
 }
 
 void Session::copy_member_state(wire::FrameHeader& header) const {
@@ -46,9 +44,8 @@ void Session::copy_member_state(wire::FrameHeader& header) const {
 
 void Session::send_reply(wire::FrameHeader header, wire::Result result,
                          std::initializer_list<Bytes> body, const Buffer& data,
-                         const wire::ShardTimes& times, qos::Priority /*priority*/) const {
-  if (*output == nullptr) return;
-  const rpc::Urgency urgency = transport::get_urgency(header);
+                         const wire::ShardTimes& times) {
+  if (connection == nullptr) return;
   header.result = result;
   header.shard_times = times;
   header.credit_window = context.members.get_credit_window();
@@ -71,17 +68,17 @@ void Session::send_reply(wire::FrameHeader header, wire::Result result,
   if (result == wire::Result::kBusy) ++context.statistics.busy_count;
   const bool has_order = transport::is_ordered(header.type);
   const rpc::MessageId id =
-      (*output)->send_reply(transport::make_head(header, body), data,
-                            {urgency, has_order ? last_ordered_reply : rpc::MessageId{},
-                             std::min<Duration>(header.slack_us * 1us, transport::kSlackMax)});
+      connection->send_reply(transport::make_head(header, body), data,
+                             {header.is_prompt != 0 ? rpc::Urgency::kPrompt : rpc::Urgency::kBulk,
+                              has_order ? last_ordered_reply : rpc::MessageId{},
+                              std::min<Duration>(header.slack_us * 1us, transport::kSlackMax)});
   if (has_order) last_ordered_reply = id;
 }
 
-void Session::send_status(wire::FrameHeader header, wire::Result result,
-                          qos::Priority priority) const {
+void Session::send_status(wire::FrameHeader header, wire::Result result) {
   copy_member_state(header);
   const auto status = has_member() ? member->get_protocol().get_status() : wire::MemberStatus{};
-  send_reply(header, result, {get_object_bytes(status)}, {}, {}, priority);
+  send_reply(header, result, {get_object_bytes(status)});
 }
 
 }  // namespace keel::shard

@@ -1,7 +1,6 @@
 #include "data_plane/shard/shard.h"
 
 #include <algorithm>
-#include <map>
 
 #include "data_plane/shard/client_connection.h"
 #include "data_plane/shard/media_monitor.h"
@@ -54,7 +53,7 @@ class PollingShard final : public Shard {
     context_.dispatcher.get_cost_estimator().advance_time(now);
     if (const std::uint64_t probe_count = server_->get_statistics().probe_count;
         std::exchange(probe_count_, probe_count) != probe_count)
-      context_.throttle_monitor.record_ping(now);
+      context_.throttle_monitor.record_probe(now);
     context_.throttle_monitor.record_poll(now);
     bool has_worked = context_.core.run_timers(now);
     has_worked |= context_.store.poll_requests(now);
@@ -111,6 +110,11 @@ class PollingShard final : public Shard {
     context_.members.set_witness_space(size_bytes);
   }
 
+  void reset_connections() override {
+    if (server_) server_->close_connections();
+    context_.peer_pool.reset_connections();
+  }
+
   bool is_protecting() const override { return context_.core.has_short_steps(); }
   bool is_member_confirmed(MemberId member_id) const override {
     return context_.members.is_confirmed(member_id);
@@ -127,6 +131,11 @@ class PollingShard final : public Shard {
       }
     }
     return statistics;
+  }
+
+  NetworkStatistics get_network_statistics() const override {
+    return {server_ ? server_->get_statistics() : rpc::Statistics{},
+            context_.peer_pool.get_statistics()};
   }
 
   std::optional<std::uint64_t> get_sustained_iops() const override {

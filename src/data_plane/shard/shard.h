@@ -12,6 +12,7 @@
 #include "common/model/shard_report.h"
 #include "data_plane/qos/cost_model.h"
 #include "data_plane/qos/usage.h"
+#include "data_plane/rpc/statistics.h"
 #include "data_plane/shard/member_survey.h"
 #include "data_plane/store/store.h"
 #include "data_plane/wire/capability.h"
@@ -20,13 +21,17 @@ namespace keel::shard {
 
 struct ShardOptions {
   wire::NodeKey node_key{};
-  wire::Digest random_seed{};  // Must be unpredictable, and new for each start.
   qos::CostModel cost_model;
   RecoveryBudget recovery_budget;
   // The time within which the scrubber verifies the whole store. Zero disables it.
   Duration scrub_interval = 168h;
   // A device request older than this makes the shard report slow media to its clients.
   Duration slow_media_threshold = 50ms;
+};
+
+struct NetworkStatistics {
+  rpc::Statistics server;
+  rpc::Statistics client;  // Of its pulls from other shards.
 };
 
 // The server side of the data plane on one core: connections, scheduler and members. Performs I/O
@@ -51,12 +56,15 @@ class Shard : public io::Poller {
   // The controller does not hear from the holders of these volumes, and asks whether the shard
   // does.
   virtual void set_queried_volumes(std::vector<VolumeId> volume_ids) = 0;
+  // Ends its connections to clients and peers, which then reconnect. It is a fault for tests.
+  virtual void reset_connections() = 0;
   // Whether a conforming request has arrived recently.
   virtual bool is_protecting() const = 0;
   // See wire::MemberStatus::is_confirmed.
   virtual bool is_member_confirmed(MemberId member_id) const = 0;
   // Leaves the fields empty that a MemberSurvey provides.
   virtual ShardStatistics get_statistics() const = 0;
+  virtual NetworkStatistics get_network_statistics() const = 0;
   // See qos::CostEstimator.
   virtual std::optional<std::uint64_t> get_sustained_iops() const = 0;
   // Adds up to `member_count_max` further members to `survey`, and resets their activity.

@@ -15,8 +15,8 @@ class ThrottleMonitor {
   bool is_throttled() const { return is_throttled_; }
   TimePoint get_next_deadline() const { return deadline_; }
 
-  // A ping means that a client waits. Without pings and stalls, the monitor needs no wake-ups.
-  void record_ping(TimePoint now) {
+  // A probe means that a client waits. Without probes and stalls, the monitor needs no wake-ups.
+  void record_probe(TimePoint now) {
     monitoring_end_ = now + kMonitoringTime;
     deadline_ = std::min(deadline_, now + kSampleInterval);
   }

@@ -20,10 +20,11 @@ void WriteRequest::start(const wire::Frame& frame) {
   const bool is_valid =
       received && session_->capability.is_read_only == 0 &&
       get_epoch(received->request.extent.sequence) <= session_->capability.lease_epoch;
-  const std::uint32_t data_block_count = header_.data_block_count;
+  const std::uint32_t data_block_count = frame.get_block_count();
   if (!admit(is_valid, data_block_count)) return;
   write_ = {.extent = received->request.extent,
-            .data = get_context().buffer_pool.copy(frame.data),
+            .data = frame.buffer != nullptr ? frame.buffer->share()
+                                            : get_context().buffer_pool.copy(frame.data),
             .checksums = received->checksums,
             .is_verified = true};
   previous_sequence_ = received->request.previous_sequence;

@@ -58,11 +58,18 @@ void Channel::send_open() {
   if (id_ == 0) id_ = connection_->register_channel(*this);
   const wire::OpenRequest request{
       .member_id = target_.member_id,
-      .capability = target_.capability,
       .proof =
           wire::compute_proof(target_.signature, connection_->rpc.get_binding().client_challenge),
       .pull_scope = target_.pull_scope};
-  transmit({.type = wire::MessageType::kOpen}, {get_object_bytes(request)}, {});
+  transmit({.type = wire::MessageType::kOpen},
+           {get_object_bytes(request), wire::encode_capability(target_.capability)}, {});
+}
+
+// Only the shard, and no man in the middle, can know the signature and share the connection's key.
+bool Channel::has_valid_proof(const wire::Frame& frame) const {
+  const auto reply = wire::read_body<wire::OpenReply>(frame);
+  return reply && wire::verify_proof(target_.signature,
+                                     connection_->rpc.get_binding().server_challenge, reply->proof);
 }
 
 bool Channel::handle_reply(const wire::Frame& frame) {
@@ -84,6 +91,7 @@ bool Channel::handle_reply(const wire::Frame& frame) {
   }
   if (is_open_reply) {
     if (is_open_) return true;
+    if (!has_valid_proof(frame)) return false;
     is_open_ = true;
     is_refused_ = false;
     open_backoff_.reset();

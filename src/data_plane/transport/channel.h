@@ -39,8 +39,8 @@ class ChannelObserver {
   virtual void on_health_change() = 0;
 };
 
-// A client's ordered, flow-controlled stream of requests to one member. From open() to close(), it
-// reconnects by itself, and moves to the connection of its TrafficClass without a reset.
+// A client's flow-controlled stream of requests to one member, in which only reads and listings
+// overtake other requests. From open() to close(), it reconnects by itself.
 class Channel : public ListNode<Channel> {
  public:
   Channel(ConnectionPool& pool, ChannelObserver& observer);
@@ -86,6 +86,8 @@ class Channel : public ListNode<Channel> {
 
   void send_open();
   void transmit(wire::FrameHeader header, std::initializer_list<Bytes> body, const Buffer& data);
+  bool has_valid_proof(const wire::Frame& frame) const;
+  // Returns false if the reply violates the protocol.
   bool handle_reply(const wire::Frame& frame);
   void handle_disconnect();
   void reset();

@@ -30,6 +30,9 @@ class ConnectionPool {
     return connections_.try_emplace(endpoint, *this, endpoint).first->second;
   }
   void destroy_connection(Endpoint endpoint) { connections_.erase(endpoint); }
+  void reset_connections() {
+    for (auto& [endpoint, connection] : connections_) connection.rpc.reset();
+  }
 
   void schedule_retry(Timer& timer, Backoff& backoff) {
     const Duration delay = options_.skips_backoff ? 0ns : backoff.draw_delay(random_);
@@ -45,6 +48,7 @@ class ConnectionPool {
     if (options_.edit_request) options_.edit_request(header);
   }
 
+  const rpc::Statistics& get_statistics() const { return client_.get_statistics(); }
   qos::CoreScheduler& get_scheduler() { return scheduler_; }
   rpc::Client& get_client() { return client_; }
   TimerQueue& get_timers() { return timers_; }

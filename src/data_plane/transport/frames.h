@@ -13,7 +13,7 @@ namespace keel::transport {
 
 inline constexpr Duration kSlackMax = 4ms;
 
-// Takes the header of a request, which its reply's urgency also follows.
+// Takes the header of a request.
 inline rpc::Urgency get_urgency(const wire::FrameHeader& header) {
   using enum wire::MessageType;
   const bool is_control = header.type == kOpen || header.type == kPromise || header.type == kAccept;
@@ -42,8 +42,10 @@ inline FrameParts make_head(const wire::FrameHeader& header, std::initializer_li
 inline std::optional<wire::Frame> parse_frame(const rpc::Message& message) {
   wire::Frame frame;
   if (!wire::BodyReader{message.head}.read(frame.header)) return std::nullopt;
+  frame.header.is_prompt = message.urgency == rpc::Urgency::kPrompt ? 1 : 0;
   frame.body = message.head.subspan(sizeof(frame.header));
   frame.data = message.data;
+  frame.buffer = message.buffer;
   if (frame.body.size() > wire::kBodyBytesMax) return std::nullopt;
   return frame;
 }

@@ -69,12 +69,13 @@ void ShardConnection::on_established() {
 
 void ShardConnection::on_reply(const rpc::Message& reply) {
   const auto frame = parse_frame(reply);
-  if (!frame) return rpc.reset();
+  if (!frame) return rpc.report_violation();
   backlog_block_count_ = frame->header.shard_times.backlog_block_count;
   backlog_time_ = pool_.get_timers().get_time();
   // The replies to a channel that has been closed or reset are dropped.
   const auto entry = channels_by_id_.find(frame->header.channel_id);
-  if (entry != channels_by_id_.end() && !entry->second->handle_reply(*frame)) rpc.reset();
+  if (entry != channels_by_id_.end() && !entry->second->handle_reply(*frame))
+    rpc.report_violation();
 }
 
 void ShardConnection::on_disconnect() {

@@ -53,11 +53,11 @@ NodeKey derive_node_key(const ClusterSecret& secret, std::string_view node_name)
 }
 
 Digest sign_capability(const Digest& key, const Capability& capability) {
-  return compute_hmac(key, get_object_bytes(capability));
+  return compute_hmac(key, encode_capability(capability));
 }
 
 Digest derive_pull_ticket(const Digest& signature, const PullScope& scope) {
-  // A shard chooses its challenges, so no proof may equal a ticket.
+  // No proof may equal a ticket.
   static_assert(sizeof(PullScope) != sizeof(Challenge));
   return compute_hmac(signature, get_object_bytes(scope));
 }
@@ -80,13 +80,6 @@ Digest compute_proof(const Digest& signature, const Challenge& challenge) {
 bool verify_proof(const Digest& signature, const Challenge& challenge, const Digest& proof) {
   const Digest expected_proof = compute_proof(signature, challenge);
   return CRYPTO_memcmp(expected_proof.data(), proof.data(), proof.size()) == 0;
-}
-
-Challenge derive_challenge(const Digest& seed, std::uint64_t connection_number) {
-  const Digest digest = compute_hmac(seed, get_object_bytes(connection_number));
-  Challenge challenge;
-  std::copy_n(digest.begin(), challenge.size(), challenge.begin());
-  return challenge;
 }
 
 }  // namespace keel::wire

@@ -2,7 +2,9 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string_view>
+#include <vector>
 
 #include "common/base/bytes.h"
 #include "common/base/endpoint.h"
@@ -44,7 +46,12 @@ struct Capability {
   bool has_candidate() const { return members[kCandidateSlot].member_id != MemberId{}; }
   bool operator==(const Capability&) const = default;
 };
-static_assert(Packed<Capability> && sizeof(Capability) == 264);
+
+// The form that is signed and sent: for each field that is not zero, in ascending order, its number
+// in one byte and its value in eight, little-endian. So a new field changes no existing signature.
+std::vector<std::byte> encode_capability(const Capability& capability);
+// Returns nothing unless `encoding` is a result of encode_capability, without unknown fields.
+std::optional<Capability> decode_capability(Bytes encoding);
 
 using Digest = std::array<std::uint8_t, 32>;
 using ClusterSecret = Digest;  // Known to controllers only.
@@ -64,8 +71,8 @@ struct PullScope {
 
 NodeKey derive_node_key(const ClusterSecret& secret, std::string_view node_name);
 
-// Returns HMAC-SHA256(key, capability). The signature is also the key that proves possession, so it
-// is never sent to a shard.
+// Returns the HMAC-SHA256 of the capability's encoding. The signature is also the key with which
+// both ends of a channel prove that they know it, so it is never sent to a shard.
 Digest sign_capability(const Digest& key, const Capability& capability);
 
 // Returns the ticket with which a member pulls from the member that `signature` opens. It takes the
@@ -77,11 +84,9 @@ Digest derive_pull_ticket(const Digest& signature, const PullScope& scope);
 Digest mask_pull_ticket(const Digest& ticket, const Digest& target_signature, MemberId source_id,
                         const PullScope& scope);
 
-// Returns HMAC-SHA256(signature, challenge), which is valid on the challenge's connection only.
+// Returns the HMAC-SHA256 of one side's challenge in an rpc::Binding. It is valid only for that
+// side of that connection.
 Digest compute_proof(const Digest& signature, const Challenge& challenge);
 bool verify_proof(const Digest& signature, const Challenge& challenge, const Digest& proof);
-
-// Returns the challenge of a shard's connection. `seed` is random for each start of the shard.
-Challenge derive_challenge(const Digest& seed, std::uint64_t connection_number);
 
 }  // namespace keel::wire

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <optional>
 
+#include "common/base/buffer_pool.h"
 #include "common/base/bytes.h"
 #include "common/base/geometry.h"
 #include "common/base/ids.h"
@@ -114,7 +115,9 @@ struct FrameHeader {
   MessageType type{};
   // 1 if the request is within a reservation, so that it and its reply skip the network's window.
   std::uint8_t is_reserved = 0;
-  std::uint16_t padding = 0;
+  // The receiver sets it from the rpc::Urgency of the request's message, which the reply repeats.
+  std::uint8_t is_prompt = 0;
+  std::uint8_t padding = 0;
   std::uint32_t channel_id = 0;
   Flags flags = 0;
   std::uint16_t credit = 0;  // A reply returns its request's credit.
@@ -145,6 +148,8 @@ struct Frame {
   FrameHeader header;
   Bytes body;
   Bytes data;  // The body has each block's checksum.
+  // If set, it owns `data`, so a handler that keeps the data can share it instead of copying it.
+  const Buffer* buffer = nullptr;
 };
 
 // Consumes a body from the front. Bodies are not aligned, so values are copied out.

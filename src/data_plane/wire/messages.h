@@ -17,11 +17,11 @@ namespace keel::wire {
 
 inline constexpr std::uint64_t kProtocolVersion = 4;
 
-// kOpen. Repeating it on an open channel replaces the channel's capability.
+// kOpen. It continues with the encoding of a capability. Repeating it on an open channel replaces
+// the channel's capability.
 struct OpenRequest {
   MemberId member_id{};
-  Capability capability;
-  Digest proof{};
+  Digest proof{};  // For the connection's client_challenge.
   PullScope pull_scope{};
 };
 
@@ -33,7 +33,7 @@ inline PullScope get_pull_scope(const FrameHeader& header) {
   return {header.view_id, header.settled_through, header.delta_base};
 }
 
-// The reply to kOpen, kPromise, kAccept and kAppend, and with kStaleView to anything. The reply to
+// The reply to kPromise, kAccept and kAppend, and with kStaleView to anything. The reply to
 // kPromise continues with the tail's extents.
 struct MemberStatus {
   ViewId promised_view_id{};
@@ -41,6 +41,13 @@ struct MemberStatus {
   Sequence last_sequence{};  // Of the tail, or settled_through if the tail is empty.
   // Since its store was opened, a holder has found that the member lacks no acknowledged write.
   std::uint64_t is_confirmed = 0;
+};
+
+// The reply to kOpen with kOk. The client sends nothing else on the channel until it has verified
+// it.
+struct OpenReply {
+  MemberStatus status;
+  Digest proof{};  // For the connection's server_challenge.
 };
 
 // kStage, kAppend and kForward. It continues with one checksum for each data block.

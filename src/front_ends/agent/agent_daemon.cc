@@ -24,7 +24,8 @@ struct AgentDaemon::Components {
         gateway(start_gateway(config, manager)),
         metrics_server(config.metrics_config,
                        [this](metrics::MetricSet& metrics) {
-                         add_agent_metrics(metrics, manager.sample_volumes());
+                         add_agent_metrics(metrics, manager.sample_volumes(),
+                                           manager.sample_networks());
                        }),
         control_server(config.control_socket, config.controller_access, config.name, manager) {}
 

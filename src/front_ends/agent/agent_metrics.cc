@@ -1,5 +1,7 @@
 #include "front_ends/agent/agent_metrics.h"
 
+#include "control_plane/metrics/network_metrics.h"
+
 namespace keel::agent {
 namespace {
 
@@ -52,7 +54,8 @@ void add_volume_metrics(MetricSet& metrics, const VolumeSample& volume) {
 
 }  // namespace
 
-void add_agent_metrics(MetricSet& metrics, std::span<const VolumeSample> volumes) {
+void add_agent_metrics(MetricSet& metrics, std::span<const VolumeSample> volumes,
+                       std::span<const rpc::Statistics> networks) {
   using enum AttachmentState;
   const auto get_state = [](const VolumeSample& volume) { return volume.info.state; };
   for (const AttachmentState state : {kAttaching, kAttached, kFenced, kStandby}) {
@@ -62,6 +65,9 @@ void add_agent_metrics(MetricSet& metrics, std::span<const VolumeSample> volumes
   }
   for (const VolumeSample& volume : volumes)
     if (get_state(volume) == kAttached) add_volume_metrics(metrics, volume);
+  for (std::size_t index = 0; index < networks.size(); ++index)
+    add_network_metrics(metrics, networks[index],
+                        {{"core", std::to_string(index)}, {"role", "client"}});
 }
 
 }  // namespace keel::agent

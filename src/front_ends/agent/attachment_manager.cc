@@ -365,6 +365,14 @@ std::vector<VolumeSample> AttachmentManager::sample_volumes() const {
   return samples;
 }
 
+std::vector<rpc::Statistics> AttachmentManager::sample_networks() const {
+  std::vector<rpc::Statistics> samples;
+  for (const auto& core : cores_)
+    samples.push_back(
+        core->run_function([&] { return core->get_engine().get_network_statistics(); }));
+  return samples;
+}
+
 void AttachmentManager::stop() {
   background_thread_.request_stop();
   record_thread_.request_stop();

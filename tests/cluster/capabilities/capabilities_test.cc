@@ -5,11 +5,9 @@
 
 #include <thread>
 
-#include "common/base/checksum.h"
-#include "common/reactor/socket_setup.h"
+#include "common/reactor/reactor.h"
 #include "control_plane/api/control_client.h"
-#include "data_plane/wire/messages.h"
-#include "front_ends/agent/tls/channel.h"
+#include "support/frame_client.h"
 
 namespace keel {
 namespace {
@@ -23,19 +21,23 @@ constexpr Duration kTimeout = 120s;
 class ShardClient {
  public:
   explicit ShardClient(const wire::StripeGrant& grant)
-      : grant_(grant), socket_(reactor::start_tcp_connection(grant.endpoints[0])) {
-    stream_.read_object<wire::FrameHeader>();
-    challenge_ = stream_.read_object<wire::Hello>().challenge;
+      : grant_(grant),
+        connection_(client_, buffers_, grant.endpoints[0],
+                    [this](const wire::Frame& reply) { result_ = reply.header.result; }) {
+    reactor_.add_poller(scheduler_);
+    run_until([&] { return connection_.is_connected(); });
   }
 
-  wire::OpenRequest make_open_request(const wire::PullScope& pull_scope = {}) const {
-    return {grant_.capability.members[0].member_id, grant_.capability,
-            wire::compute_proof(grant_.member_signatures[0], challenge_), pull_scope};
+  std::vector<std::byte> make_open_body(const wire::Capability& capability, MemberId member_id,
+                                        const wire::PullScope& pull_scope = {}) const {
+    return test::make_open_body(connection_.get_binding(), member_id, capability,
+                                grant_.member_signatures[0], pull_scope);
   }
-  Result open_channel(const wire::OpenRequest& request) {
-    return send_request({.type = MessageType::kOpen}, get_object_bytes(request));
+  std::vector<std::byte> make_open_body(const wire::PullScope& pull_scope = {}) const {
+    return make_open_body(grant_.capability, grant_.capability.members[0].member_id, pull_scope);
   }
-  Result open_channel() { return open_channel(make_open_request()); }
+  Result open_channel(Bytes body) { return send_request({.type = MessageType::kOpen}, body); }
+  Result open_channel() { return open_channel(make_open_body()); }
 
   // Sends a request in the first view of `lease_epoch`.
   Result send_request(MessageType type, LeaseEpoch lease_epoch, Bytes body = {}) {
@@ -51,26 +53,28 @@ class ShardClient {
   }
 
  private:
-  Result send_request(wire::FrameHeader header, Bytes body) {
-    header.frame_index = sent_frame_count_++;
-    header.set_body_bytes(body.size());
-    std::vector<std::byte> frame(sizeof(header) + body.size());
-    std::ranges::copy(body, std::ranges::copy(get_object_bytes(header), frame.begin()).out);
-    header.checksum = compute_checksum(Bytes{frame}.subspan(sizeof(header.checksum)));
-    std::ranges::copy(get_object_bytes(header), frame.begin());
-    stream_.write_bytes(frame);
+  void run_until(const std::function<bool()>& is_done) {
+    for (const TimePoint deadline = BootClock::now() + kTimeout; !is_done();
+         reactor_.run_once(1s)) {
+      if (connection_.has_ended() || BootClock::now() > deadline)
+        throw std::runtime_error("the shard has closed the connection, or does not answer");
+    }
+  }
 
-    const auto reply = stream_.read_object<wire::FrameHeader>();
-    frame.resize(reply.get_body_bytes() + reply.data_block_count * kBlockBytes);
-    stream_.read_bytes(frame);
-    return reply.result;
+  Result send_request(const wire::FrameHeader& header, Bytes body) {
+    result_.reset();
+    connection_.send_frame(header, body);
+    run_until([&] { return result_.has_value(); });
+    return result_.value();
   }
 
   const wire::StripeGrant grant_;
-  const reactor::FileDescriptor socket_;
-  agent::tls::Channel stream_{socket_.get(), BootClock::now() + kTimeout};
-  wire::Challenge challenge_{};
-  std::uint32_t sent_frame_count_ = 0;
+  reactor::Reactor reactor_;
+  BufferPool buffers_;
+  qos::CoreScheduler scheduler_;
+  rpc::Client client_{scheduler_, buffers_, reactor_, {}};
+  std::optional<Result> result_;
+  test::FrameClient connection_;
 };
 
 class CapabilityTest : public testing::Test {
@@ -97,15 +101,16 @@ class CapabilityTest : public testing::Test {
 
 TEST_F(CapabilityTest, ReplayedOpenIsRefused) {
   ShardClient other{grant};
-  EXPECT_EQ(other.open_channel(holder.make_open_request()), Result::kDenied);
+  EXPECT_EQ(other.open_channel(holder.make_open_body()), Result::kDenied);
   EXPECT_EQ(other.read_block(epoch), Result::kUnknownMember);
 }
 
 TEST_F(CapabilityTest, AlteredCapabilityIsRefused) {
   ShardClient other{grant};
   for (std::size_t index = 0; index < sizeof(wire::Capability); ++index) {
-    wire::OpenRequest request = other.make_open_request();
-    std::as_writable_bytes(std::span{&request.capability, 1})[index] ^= std::byte{1};
+    wire::Capability capability = grant.capability;
+    std::as_writable_bytes(std::span{&capability, 1})[index] ^= std::byte{1};
+    const auto request = other.make_open_body(capability, grant.capability.members[0].member_id);
     ASSERT_EQ(other.open_channel(request), Result::kDenied) << "byte " << index << " is not signed";
     ASSERT_EQ(other.read_block(epoch), Result::kUnknownMember);
     ASSERT_EQ(other.open_channel(), Result::kOk);
@@ -135,8 +140,8 @@ TEST_F(CapabilityTest, PullTicketPermitsOnlyPullsWithinItsScope) {
 
   ShardClient peer{make_ticket_grant(scope)};
   EXPECT_EQ(peer.open_channel(), Result::kDenied);
-  EXPECT_EQ(peer.open_channel(peer.make_open_request(other_scope)), Result::kDenied);
-  ASSERT_EQ(peer.open_channel(peer.make_open_request(scope)), Result::kOk);
+  EXPECT_EQ(peer.open_channel(peer.make_open_body(other_scope)), Result::kDenied);
+  ASSERT_EQ(peer.open_channel(peer.make_open_body(scope)), Result::kOk);
   EXPECT_EQ(peer.send_request(MessageType::kPullList, epoch, get_object_bytes(listing)),
             Result::kOk);
   using enum MessageType;
@@ -145,7 +150,7 @@ TEST_F(CapabilityTest, PullTicketPermitsOnlyPullsWithinItsScope) {
     EXPECT_EQ(peer.send_request(type, epoch), Result::kDenied) << "type=" << to_integer(type);
 
   ShardClient other_peer{make_ticket_grant(other_scope)};
-  ASSERT_EQ(other_peer.open_channel(other_peer.make_open_request(other_scope)), Result::kOk);
+  ASSERT_EQ(other_peer.open_channel(other_peer.make_open_body(other_scope)), Result::kOk);
   EXPECT_EQ(other_peer.send_request(kPullList, epoch, get_object_bytes(listing)), Result::kDenied);
 }
 
@@ -178,8 +183,8 @@ TEST_F(CapabilityTest, CapabilityOfAnotherVolumeIsRefused) {
   }
   other_grant.endpoints = grant.endpoints;
   ShardClient other{other_grant};
-  wire::OpenRequest request = other.make_open_request();
-  request.member_id = grant.capability.members[0].member_id;
+  const auto request =
+      other.make_open_body(other_grant.capability, grant.capability.members[0].member_id);
   EXPECT_EQ(other.open_channel(request), Result::kUnknownMember);
   EXPECT_EQ(other.read_block(epoch), Result::kUnknownMember);
 }

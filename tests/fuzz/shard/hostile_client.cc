@@ -34,19 +34,19 @@ wire::Digest make_masked_ticket(const wire::FrameHeader& header, MemberId source
 
 }  // namespace
 
-HostileClient::HostileClient(TestCluster& cluster, FrameHost& host, std::uint32_t node_index)
+HostileClient::HostileClient(TestCluster& cluster, data_plane_test::RpcHost& host,
+                             std::uint32_t node_index)
     : node_index_(node_index),
-      stream_(host, host.interface.connect(TestCluster::get_endpoint(node_index)),
-              [this](const wire::Frame& frame) { record_reply(frame); }) {
+      connection_(host.client, host.buffers, TestCluster::get_endpoint(node_index),
+                  [this](const wire::Frame& frame) { record_reply(frame); }) {
   const auto wait_for_reply = [&](std::uint64_t count) {
     KEEL_ASSERT(cluster.loop.run_until([&] { return reply_count_ == count; }, 10s));
   };
+  KEEL_ASSERT(cluster.loop.run_until([&] { return connection_.is_connected(); }, 10s));
+  connection_.send_frame({.type = MessageType::kOpen}, make_open_body(0, LeaseEpoch{1}));
   wait_for_reply(1);
-  stream_.send({.type = MessageType::kOpen},
-               {get_object_bytes(make_open_request(0, LeaseEpoch{1}))});
-  wait_for_reply(2);
-  stream_.send({.type = MessageType::kAccept, .view_id = view_id_},
-               {get_object_bytes(wire::AcceptRequest{})});
+  connection_.send_frame({.type = MessageType::kAccept, .view_id = view_id_},
+                         get_object_bytes(wire::AcceptRequest{}));
   // Each node has more writes than the previous one, so that there is something to pull.
   const std::uint32_t write_count = 2 + 2 * node_index;
   for (std::uint32_t index = 0; index < write_count; ++index) {
@@ -55,24 +55,22 @@ HostileClient::HostileClient(TestCluster& cluster, FrameHost& host, std::uint32_
     append_write({get_successor(last_sequence_), 3 * index, 2, kind}, message);
     send_message(message);
   }
-  wait_for_reply(3 + write_count);
-  stream_.send(
+  wait_for_reply(2 + write_count);
+  connection_.send_frame(
       {.type = MessageType::kRenew, .view_id = view_id_, .settled_through = last_sequence_});
 }
 
 void HostileClient::read_first_chunk() {
-  stream_.send({.type = MessageType::kRead, .view_id = view_id_},
-               {get_object_bytes(wire::ReadRequest{0, kChunkBlockCount})});
+  connection_.send_frame({.type = MessageType::kRead, .view_id = view_id_},
+                         get_object_bytes(wire::ReadRequest{0, kChunkBlockCount}));
 }
 
 void HostileClient::send_message(const Message& message) {
-  const Bytes data{message.data};
-  stream_.send(message.header, {message.body}, {&data, 1});
+  connection_.send_frame(message.header, message.body, message.data);
 }
 
 void HostileClient::record_reply(const wire::Frame& frame) {
   ++reply_count_;
-  if (!challenge_) challenge_ = wire::read_body<wire::Hello>(frame).value().challenge;
   const auto status = wire::read_body<wire::MemberStatus>(frame);
   if (status && frame.header.result != wire::Result::kOk && frame.header.channel_id == 0) {
     view_id_ = std::max(view_id_, status->promised_view_id);
@@ -80,11 +78,13 @@ void HostileClient::record_reply(const wire::Frame& frame) {
   }
 }
 
-wire::OpenRequest HostileClient::make_open_request(std::uint32_t stripe_index,
-                                                   LeaseEpoch lease_epoch) const {
+std::vector<std::byte> HostileClient::make_open_body(std::uint32_t stripe_index,
+                                                     LeaseEpoch lease_epoch) const {
   const wire::StripeGrant grant = TestCluster::make_lease(2, {}, lease_epoch).stripes[stripe_index];
-  return {grant.capability.members[(node_index_ + 3 - stripe_index) % 3].member_id,
-          grant.capability, wire::compute_proof(grant.member_signatures[0], challenge_.value())};
+  return test::make_open_body(
+      connection_.get_binding(),
+      grant.capability.members[(node_index_ + 3 - stripe_index) % 3].member_id, grant.capability,
+      grant.member_signatures[0]);
 }
 
 void HostileClient::send_request(Input& input, MessageType type) {
@@ -101,7 +101,7 @@ void HostileClient::send_request(Input& input, MessageType type) {
       message.body.resize(input.take_near<std::uint16_t>(message.body.size() / 2));
       break;
     case 15:
-      message.data.resize(input.take_below(kChunkBlockCount + 2) * kBlockBytes);
+      message.data.resize(input.take_below(kChunkBlockCount + 1) * kBlockBytes);
       break;
     default:
       break;
@@ -116,7 +116,7 @@ wire::FrameHeader HostileClient::take_header(Input& input, MessageType type) {
       .type = type,
       .channel_id =
           input.take_below(type == MessageType::kOpen || type == MessageType::kClose ? 2 : 16) == 1,
-      .flags = input.ConsumeIntegral<std::uint8_t>()};
+      .flags = input.ConsumeIntegral<std::uint16_t>()};
   if (input.take_below(16) == 15) {
     view_id_ = get_successor(view_id_);
     staged_write_count_ = 0;
@@ -135,7 +135,8 @@ void HostileClient::take_body(Input& input, Message& message) {
     case MessageType::kOpen: {
       const LeaseEpoch lease_epoch{1 + input.take_below(4) / 3};
       view_id_ = std::max(view_id_, get_first_of_epoch<ViewId>(lease_epoch));
-      return message.append(make_open_request(input.take_below(4) / 3, lease_epoch));
+      message.body = make_open_body(input.take_below(4) / 3, lease_epoch);
+      return;
     }
     case MessageType::kReadTail:
       message.header.request_id = to_integer(input.take_near(last_sequence_));

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "data_plane/wire/messages.h"
-#include "fuzz/support/frame_host.h"
 #include "fuzz/support/input.h"
+#include "support/frame_client.h"
+#include "unit/data_plane/rpc_host.h"
 #include "unit/data_plane/test_cluster.h"
 
 namespace keel::fuzz {
@@ -15,9 +15,10 @@ namespace keel::fuzz {
 class HostileClient {
  public:
   // Returns with an open channel, an accepted view, and settled writes in an empty member.
-  HostileClient(data_plane_test::TestCluster& cluster, FrameHost& host, std::uint32_t node_index);
+  HostileClient(data_plane_test::TestCluster& cluster, data_plane_test::RpcHost& host,
+                std::uint32_t node_index);
 
-  FrameStream& get_stream() { return stream_; }
+  test::FrameClient& get_connection() { return connection_; }
 
   // Neither awaits the reply, so that requests overlap.
   void send_request(Input& input, wire::MessageType type);
@@ -37,7 +38,7 @@ class HostileClient {
   };
 
   void record_reply(const wire::Frame& frame);
-  wire::OpenRequest make_open_request(std::uint32_t stripe_index, LeaseEpoch lease_epoch) const;
+  std::vector<std::byte> make_open_body(std::uint32_t stripe_index, LeaseEpoch lease_epoch) const;
   void send_message(const Message& message);
   void append_write(const Extent& extent, Message& message);
   wire::FrameHeader take_header(Input& input, wire::MessageType type);
@@ -45,8 +46,7 @@ class HostileClient {
   void take_write(Input& input, Message& message);
 
   std::uint32_t node_index_;
-  FrameStream stream_;
-  std::optional<wire::Challenge> challenge_;
+  test::FrameClient connection_;
   std::uint64_t reply_count_ = 0;
   ViewId view_id_ = get_successor(get_first_of_epoch<ViewId>(LeaseEpoch{1}));
   Sequence last_sequence_{};

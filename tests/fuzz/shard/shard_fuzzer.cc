@@ -63,7 +63,7 @@ class Program {
     const std::uint32_t choice = input_.take_below(32);
     if (choice == 31) return inject_fault(node_index);
     if (choice >= 27) return falsify_pull(node_index);
-    get_client(node_index).send_request(input_, take_type(MessageType::kPing));
+    get_client(node_index).send_request(input_, take_type(MessageType::kOpen));
     if (choice % 2 == 0) cluster_.loop.run_for(300us);
   }
 
@@ -76,7 +76,10 @@ class Program {
     switch (input_.ConsumeEnum<Fault>()) {
       case Fault::kSendRawBytes: {
         const std::string bytes = input_.ConsumeRandomLengthString();
-        return get_client(node_index).get_stream().send_raw(std::as_bytes(std::span{bytes}));
+        if (bytes.empty()) return;
+        return get_client(node_index)
+            .get_connection()
+            .send_message({std::as_bytes(std::span{bytes})});
       }
       case Fault::kWait:
         return cluster_.loop.run_for(input_.PickValueInArray<Duration>({5ms, 100ms, 2500ms}));
@@ -96,15 +99,16 @@ class Program {
       client.read_first_chunk();
       cluster_.loop.run_for(1ms);
     }
-    proxy_.add_mutation(input_, take_type(input_.take_below(4) == 3 ? MessageType::kHello
-                                                                    : MessageType::kPullList));
+    proxy_.add_mutation(
+        input_, take_type(input_.take_below(4) == 3 ? MessageType::kOpen : MessageType::kPullList));
     client.send_request(input_, is_repair ? MessageType::kRepair : MessageType::kSync);
     cluster_.loop.run_for(2ms);
   }
 
   HostileClient& get_client(std::uint32_t node_index) {
     std::optional<HostileClient>& client = clients_[node_index];
-    if (!client || !client->get_stream().has_socket()) client.emplace(cluster_, host_, node_index);
+    if (!client || client->get_connection().has_ended())
+      client.emplace(cluster_, host_, node_index);
     return *client;
   }
 
@@ -154,7 +158,7 @@ class Program {
   Input& input_;
   TestCluster cluster_{kDiskBytes, kLogBytes};
   MutatingProxy proxy_{cluster_};
-  FrameHost host_{cluster_.loop, cluster_.network, simulation::HostId{60}};
+  data_plane_test::RpcHost host_{cluster_.loop, cluster_.network, simulation::HostId{60}};
   std::optional<VolumeUser> neighbor_{std::in_place, cluster_, make_neighbor_lease()};
   std::array<std::optional<HostileClient>, kNodeCount> clients_;
 };

@@ -1,5 +1,9 @@
 #include "fuzz/support/mutating_proxy.h"
 
+#include <map>
+
+#include "support/frame_client.h"
+
 namespace keel::fuzz {
 namespace {
 
@@ -9,12 +13,101 @@ constexpr std::uint32_t kTypeCount = to_integer(wire::MessageType::kPullBlocks) 
 
 }  // namespace
 
+// A client's connection to the proxy, and the proxy's own to the node.
+class MutatingProxy::Link final : public rpc::RequestHandler {
+ public:
+  Link(MutatingProxy& proxy, rpc::ServerConnection& client, std::uint32_t node_index)
+      : proxy_(proxy),
+        client_(client),
+        node_(proxy.host_.client, proxy.host_.buffers,
+              data_plane_test::TestCluster::get_endpoint(node_index),
+              [this](const wire::Frame& frame) { forward_reply(Message{frame}); }) {
+    proxy.connections_.insert(&client);
+    client.mark_authenticated();
+    node_.handle_connect = [this] { forward_requests(); };
+    node_.handle_disconnect = [this] { client_.close(); };
+  }
+  ~Link() override { proxy_.connections_.erase(&client_); }
+
+ private:
+  void on_request(const rpc::Message& message) override {
+    Message& request = requests_.emplace_back(transport::parse_frame(message).value());
+    // All messages to the node are prompt, so another field must remember the urgency.
+    request.header.padding = request.header.is_prompt;
+    forward_requests();
+  }
+
+  void forward_requests() {
+    for (; node_.is_connected() && !requests_.empty(); requests_.pop_front()) {
+      Message& request = requests_.front();
+      if (request.header.type == wire::MessageType::kOpen) prove_request(request);
+      node_.send_frame(request.header, request.body, request.data);
+    }
+  }
+
+  // A wrong proof stays wrong.
+  void prove_request(Message& request) {
+    const auto open = wire::read_body<wire::OpenRequest>({.body = request.body}).value();
+    const auto capability =
+        wire::decode_capability(Bytes{request.body}.subspan(sizeof(open))).value();
+    wire::Digest& key = keys_[request.header.channel_id];
+    key = wire::sign_capability(data_plane_test::kNodeKey, capability);
+    if (!open.pull_scope.is_empty()) key = wire::derive_pull_ticket(key, open.pull_scope);
+    if (wire::verify_proof(key, client_.get_binding().client_challenge, open.proof))
+      request.body = test::make_open_body(node_.get_binding(), open.member_id, capability, key,
+                                          open.pull_scope);
+  }
+
+  void prove_reply(Message& reply) {
+    auto open = wire::read_body<wire::OpenReply>({.body = reply.body});
+    if (!open) return;
+    open->proof =
+        wire::compute_proof(keys_[reply.header.channel_id], client_.get_binding().server_challenge);
+    std::ranges::copy(get_object_bytes(*open), reply.body.begin());
+  }
+
+  void forward_reply(Message reply) {
+    const wire::MessageType type = reply.header.type;
+    const auto urgency = reply.header.padding != 0 ? rpc::Urgency::kPrompt : rpc::Urgency::kBulk;
+    const auto send_reply = [&](rpc::HeadParts head, Bytes data) {
+      last_reply_ =
+          client_.send_reply(head, proxy_.host_.buffers.copy(data), {urgency, last_reply_});
+    };
+    if (type == wire::MessageType::kOpen) prove_reply(reply);
+    for (Mutation& mutation : proxy_.mutations_) {
+      if (mutation.type != type) continue;
+      if (mutation.skip_count > 0) {
+        --mutation.skip_count;
+      } else if (mutation.repeat_count > 0) {
+        --mutation.repeat_count;
+        if (const Bytes head = apply_mutation(mutation, reply); !head.empty())
+          send_reply({head}, {});
+      }
+    }
+    for (unsigned count = 0; count < reply.copy_count; ++count)
+      send_reply({get_object_bytes(reply.header), reply.body}, reply.data);
+  }
+
+  MutatingProxy& proxy_;
+  rpc::ServerConnection& client_;
+  test::FrameClient node_;
+  std::deque<Message> requests_;
+  std::map<std::uint32_t, wire::Digest> keys_;  // By channel_id.
+  rpc::MessageId last_reply_;
+};
+
 MutatingProxy::MutatingProxy(data_plane_test::TestCluster& cluster)
     : host_(cluster.loop, cluster.network, kProxyHost) {
   for (std::uint32_t index = 0; index < cluster.images.size(); ++index) {
-    ports_.emplace_back(*this, index);
+    servers_.emplace_back(host_.scheduler, host_.buffers,
+                          host_.interface.listen(kFirstPort + index), rpc::Server::Options{},
+                          [this, index](rpc::ServerConnection& client) {
+                            return std::make_unique<Link>(*this, client, index);
+                          });
   }
 }
+
+MutatingProxy::~MutatingProxy() = default;
 
 Endpoint MutatingProxy::get_endpoint(std::uint32_t node_index) {
   return simulation::SimulatedNetwork::get_endpoint(kProxyHost, kFirstPort + node_index);
@@ -34,82 +127,45 @@ void MutatingProxy::add_mutation(Input& input, wire::MessageType type) {
   mutations_.push_back(std::move(mutation));
 }
 
-void MutatingProxy::close_connections() { links_.clear(); }
-
-MutatingProxy::Port::Port(MutatingProxy& owner, std::uint32_t index)
-    : proxy(owner), node_index(index), listener(owner.host_.interface.listen(kFirstPort + index)) {
-  listener->set_observer(*this);
+void MutatingProxy::close_connections() {
+  for (rpc::ServerConnection* const connection : connections_) connection->close();
 }
 
-void MutatingProxy::Port::on_readable() {
-  while (auto socket = listener->accept()) {
-    proxy.links_.emplace_back(proxy, std::move(socket), node_index);
-  }
-}
-
-MutatingProxy::Link::Link(MutatingProxy& proxy, std::unique_ptr<io::Socket> socket,
-                          std::uint32_t node_index)
-    : client(proxy.host_, std::move(socket),
-             [this](const wire::Frame& frame) {
-               node.send(frame.header, {frame.body}, {&frame.data, 1});
-             }),
-      node(proxy.host_,
-           proxy.host_.interface.connect(data_plane_test::TestCluster::get_endpoint(node_index)),
-           [this, &proxy](const wire::Frame& frame) { proxy.forward_reply(frame, client); }) {
-  client.handle_disconnect = node.handle_disconnect = [this] {
-    if (client.has_socket()) client.disconnect();
-    if (node.has_socket()) node.disconnect();
-  };
-}
-
-void MutatingProxy::forward_reply(const wire::Frame& frame, FrameStream& client) {
-  Reply reply{
-      frame.header, {frame.body.begin(), frame.body.end()}, {frame.data.begin(), frame.data.end()}};
-  for (Mutation& mutation : mutations_) {
-    if (mutation.type != frame.header.type) continue;
-    if (mutation.skip_count > 0) {
-      --mutation.skip_count;
-    } else if (mutation.repeat_count > 0) {
-      --mutation.repeat_count;
-      apply_mutation(mutation, reply, client);
-    }
-  }
-  const Bytes data{reply.data};
-  for (unsigned count = 0; count < reply.copy_count; ++count) {
-    client.send(reply.header, {reply.body}, {&data, 1});
-  }
-}
-
-void MutatingProxy::apply_mutation(const Mutation& mutation, Reply& reply, FrameStream& client) {
+Bytes MutatingProxy::apply_mutation(const Mutation& mutation, Message& reply) {
   switch (mutation.action) {
     case Action::kChangeHeader:
-      return mutation.field.apply(std::as_writable_bytes(std::span{&reply.header, 1}));
+      mutation.field.apply(std::as_writable_bytes(std::span{&reply.header, 1}));
+      break;
     case Action::kChangeBody:
-      return mutation.field.apply(reply.body);
+      mutation.field.apply(reply.body);
+      break;
     case Action::kChangeResult:
       reply.header.result = static_cast<wire::Result>(mutation.operand % 12);
-      return;
+      break;
     case Action::kChangeType:
       reply.header.type = static_cast<wire::MessageType>(mutation.operand % (kTypeCount + 1));
-      return;
+      break;
     case Action::kChangeFlags:
-      reply.header.flags ^= mutation.operand;
-      return;
+      reply.header.flags ^= 1U << (mutation.operand % 32);
+      break;
     case Action::kResizeBody:
-      return reply.body.resize(mutation.operand);
+      reply.body.resize(mutation.operand);
+      break;
     case Action::kResizeData:
-      return reply.data.resize(mutation.operand % (kChunkBlockCount + 2) * kBlockBytes);
+      reply.data.resize(mutation.operand % (kChunkBlockCount + 1) * kBlockBytes);
+      break;
     case Action::kDrop:
       reply.copy_count = 0;
-      return;
+      break;
     case Action::kDuplicate:
       // Without credit, the copy passes the channel's accounting.
       if (mutation.operand % 2 == 1) reply.header.credit = 0;
       reply.copy_count = 2;
-      return;
+      break;
     case Action::kSendRawBytes:
-      return client.send_raw(std::as_bytes(std::span{mutation.raw_bytes}));
+      return std::as_bytes(std::span{mutation.raw_bytes});
   }
+  return {};
 }
 
 }  // namespace keel::fuzz

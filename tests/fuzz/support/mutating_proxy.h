@@ -1,21 +1,24 @@
 #pragma once
 
 #include <deque>
-#include <list>
+#include <set>
 #include <string>
 #include <vector>
 
-#include "fuzz/support/frame_host.h"
+#include "data_plane/rpc/server.h"
 #include "fuzz/support/input.h"
+#include "unit/data_plane/rpc_host.h"
 #include "unit/data_plane/test_cluster.h"
 
 namespace keel::fuzz {
 
-// Stands in front of each node of a TestCluster and falsifies its replies, with valid frame
-// checksums. Replies of real shards get a client into states that generated ones would not reach.
+// Stands in front of each node of a TestCluster and falsifies its replies. It has the nodes'
+// key, and proves each kOpen anew in both directions. Replies of real shards get a client into
+// states that generated ones would not reach.
 class MutatingProxy {
  public:
   explicit MutatingProxy(data_plane_test::TestCluster& cluster);
+  ~MutatingProxy();
 
   static Endpoint get_endpoint(std::uint32_t node_index);
 
@@ -48,36 +51,27 @@ class MutatingProxy {
     std::string raw_bytes;
   };
 
-  struct Reply {
+  struct Message {
+    explicit Message(const wire::Frame& frame)
+        : header(frame.header),
+          body(frame.body.begin(), frame.body.end()),
+          data(frame.data.begin(), frame.data.end()) {}
+
     wire::FrameHeader header;
     std::vector<std::byte> body;
     std::vector<std::byte> data;
     unsigned copy_count = 1;
   };
 
-  struct Link {
-    Link(MutatingProxy& proxy, std::unique_ptr<io::Socket> socket, std::uint32_t node_index);
+  class Link;
 
-    FrameStream client;
-    FrameStream node;
-  };
+  // Returns the bytes to send as a message of their own, if any.
+  static Bytes apply_mutation(const Mutation& mutation, Message& reply);
 
-  struct Port final : io::SocketObserver {
-    Port(MutatingProxy& owner, std::uint32_t index);
-    void on_readable() override;
-
-    MutatingProxy& proxy;
-    std::uint32_t node_index;
-    std::unique_ptr<io::Listener> listener;
-  };
-
-  void forward_reply(const wire::Frame& frame, FrameStream& client);
-  static void apply_mutation(const Mutation& mutation, Reply& reply, FrameStream& client);
-
-  FrameHost host_;
-  std::deque<Port> ports_;
-  std::list<Link> links_;
+  data_plane_test::RpcHost host_;
   std::vector<Mutation> mutations_;
+  std::set<rpc::ServerConnection*> connections_;
+  std::deque<rpc::Server> servers_;
 };
 
 }  // namespace keel::fuzz

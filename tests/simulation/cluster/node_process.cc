@@ -173,9 +173,11 @@ void NodeProcess::apply_directive(const api::StoreDirective& directive,
     shard::ShardOptions shard_options = options_.shard;
     shard_options.node_key = directive.node_key;
     shard_options.recovery_budget = directive.recovery_budget;
-    context_.random.fill_bytes(std::as_writable_bytes(std::span{shard_options.random_seed}));
     shard_ = shard::create_shard(interface_.listen(port_), interface_, *store_, buffer_pool_,
                                  shard_options);
+    interface_.handle_reset = [this] {
+      if (shard_) shard_->reset_connections();
+    };
     context_.trace("{}: serving with generation {}", options_.name, reported_generation);
     context_.record_probe(Probe::kShardStarted, host_);
     observer_.on_serving(directive.store_id);

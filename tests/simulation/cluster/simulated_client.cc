@@ -20,6 +20,7 @@ struct SimulatedClient::ClientProcess {
                     options.volume, options.report_interval} {
     process.add_poller(interface);
     process.add_poller(*engine);
+    interface.handle_reset = [this] { engine->reset_connections(); };
   }
 
   Process process;

@@ -62,6 +62,10 @@ void SimulatedNetwork::power_on(HostId host) {
 }
 
 void SimulatedNetwork::reset_connections(HostId host, double probability) {
+  for (const NetworkInterface* const interface : interfaces_) {
+    if (interface->host_ == host && interface->handle_reset && random_.draw_chance(probability))
+      interface->handle_reset();
+  }
   for (const auto& connection : connections_) {
     const bool is_involved = connection->ends[0].host == host || connection->ends[1].host == host;
     if (!is_involved || !random_.draw_chance(probability)) continue;
@@ -99,6 +103,13 @@ void SimulatedNetwork::resume_deliveries() {
     }
   }
 }
+
+NetworkInterface::NetworkInterface(SimulatedNetwork& network, HostId host)
+    : network_(network), host_(host) {
+  network.interfaces_.push_back(this);
+}
+
+NetworkInterface::~NetworkInterface() { std::erase(network_.interfaces_, this); }
 
 std::unique_ptr<io::Socket> NetworkInterface::connect(const Endpoint& endpoint) {
   auto connection = std::make_shared<SimulatedConnection>(network_, host_, endpoint);

@@ -86,7 +86,8 @@ class SimulatedNetwork {
   void power_off(HostId host);
   void power_on(HostId host);
 
-  // Resets each connection of `host` at both ends with `probability`.
+  // With `probability` each, resets the TCP connections of `host` at both ends, and calls the
+  // handle_reset of its interfaces.
   void reset_connections(HostId host, double probability);
 
   void set_host_link(HostId host, const HostLink& link) { host_links_[host].options = link; }
@@ -129,6 +130,7 @@ class SimulatedNetwork {
   TimePoint link_free_time_;
   std::uint64_t segment_count_ = 0;
   std::multiset<std::pair<HostId, HostId>> blocked_links_;
+  std::vector<NetworkInterface*> interfaces_;
   std::set<HostId> unpowered_hosts_;
   std::map<Endpoint, SimulatedListener*> listeners_;
   std::map<Endpoint, SimulatedPacketPort*> packet_ports_;
@@ -142,7 +144,8 @@ class SimulatedNetwork {
 // the other Pollers. It must outlive its sockets and listeners.
 class NetworkInterface final : public io::Network, public io::Poller {
  public:
-  NetworkInterface(SimulatedNetwork& network, HostId host) : network_(network), host_(host) {}
+  NetworkInterface(SimulatedNetwork& network, HostId host);
+  ~NetworkInterface() override;
 
   std::unique_ptr<io::Socket> connect(const Endpoint& endpoint) override;
   // Ignores the address of `endpoint`. Port 0 selects the lowest free one, so ports are reused.
@@ -154,7 +157,11 @@ class NetworkInterface final : public io::Network, public io::Poller {
   bool poll(TimePoint now) override;
   TimePoint get_next_deadline() const override;
 
+  // Ends the process's connections over UDP, which only their ends know.
+  std::function<void()> handle_reset;
+
  private:
+  friend class SimulatedNetwork;
   friend class SimulatedPacketPort;
   friend class SimulatedListener;
   friend class SimulatedSocket;

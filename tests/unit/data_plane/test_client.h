@@ -38,6 +38,7 @@ class TestClient final : private client::VolumeObserver {
         volume_(engine_->attach(lease, options, *this)) {
     process_.add_poller(interface_);
     process_.add_poller(*engine_);
+    interface_.handle_reset = [this] { engine_->reset_connections(); };
     if (waits_until_clean) wait_until_clean();
   }
 

@@ -44,12 +44,11 @@ TestNode::TestNode(simulation::EventLoop& loop, simulation::SimulatedNetwork& ne
   process.remove_poller(*store);
   shard = shard::create_shard(interface.listen(kPort), interface, *store, buffer_pool,
                               {.node_key = kNodeKey,
-                               .random_seed = std::bit_cast<wire::Digest>(
-                                   std::array<std::uint64_t, 4>{index, loop.get_step_count()}),
                                .cost_model = build_cost_model(profile),
                                .recovery_budget = {1000, 50'000},
                                .scrub_interval = 100s});
   process.add_poller(*shard);
+  interface.handle_reset = [this] { shard->reset_connections(); };
 }
 
 TestCluster::TestCluster(std::uint64_t disk_bytes, std::uint64_t log_bytes,
