@@ -29,7 +29,8 @@ class PollingEngine final : public Engine {
   // Leases rely on this order. What a completion callback submits and what a reply reveals is acted
   // on in the next poll, so with a time that was read after it, even if the process was paused.
   bool poll(TimePoint now) override {
-    context_.poll_gaps.record_gap(now - context_.core.get_time());
+    if (const TimePoint deadline = context_.timers.get_next_deadline(); deadline < now)
+      context_.stalls.record_stall(now - std::max(deadline, context_.core.get_time()), now);
     bool has_worked = context_.core.run_timers(now);
     while (!context_.woken_pipelines.empty()) {
       RequestPipeline& pipeline = take_front(context_.woken_pipelines);

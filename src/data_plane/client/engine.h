@@ -25,9 +25,6 @@ struct EngineOptions {
   // sooner, and is off because the client spins for as long as the shard is down. Set it only to
   // test shards against a reconnect storm. See journal/reconnect-storm.md.
   bool skips_backoff = false;
-  // Sends a whole credit window at once, as a client does after a few round trips of load. Set it
-  // only in a test that needs that state. See transport::StartupWindow.
-  bool skips_startup_window = false;
   // Called from Engine::poll for a shard with another version, but not for the reconnections to it.
   void (*on_version_mismatch)(const Endpoint& shard, std::uint64_t protocol_version) = nullptr;
   // Sees each request to a shard before it is sent. `keel bench` counts and falsifies them with it.

@@ -3,7 +3,7 @@
 #include "common/base/object_pool.h"
 #include "data_plane/client/engine.h"
 #include "data_plane/client/piece.h"
-#include "data_plane/client/poll_gaps.h"
+#include "data_plane/client/stall_allowance.h"
 #include "data_plane/qos/comparison/selectable_scheduler.h"
 #include "data_plane/transport/connection_pool.h"
 
@@ -36,7 +36,7 @@ struct EngineContext {
   qos::SelectableScheduler scheduler{qos::SchedulerRole::kClient};
   // Since then, the scheduler has had more slices than the core can issue.
   TimePoint saturation_start = kNever;
-  PollGaps poll_gaps;
+  StallAllowance stalls;  // For the deadlines that the core has missed.
   // Pipelines that may have a piece to schedule. A submission does not know the time.
   IntrusiveList<RequestPipeline, RequestPipeline> woken_pipelines;
   ObjectPool<PendingRequest> requests;

@@ -55,6 +55,11 @@ wire::Flags Piece::take_cap_flags() {
   return cap_flags_;
 }
 
+bool Piece::charge_reservation(TimePoint now) {
+  return owner_.reservation_meter.record_request(get_transfer_block_count(),
+                                                 pending_.timeline.arrival_time, now);
+}
+
 void Piece::start() {
   is_started_ = true;
   if (kind == Kind::kWrite && operation_ == Operation::kWrite) encrypt_request_data();

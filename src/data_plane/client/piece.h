@@ -6,6 +6,7 @@
 #include "data_plane/client/allocation_map.h"
 #include "data_plane/client/block_cipher.h"
 #include "data_plane/client/volume_accounting.h"
+#include "data_plane/qos/reservation_meter.h"
 #include "data_plane/replication/holder.h"
 #include "keel/request.h"
 
@@ -19,13 +20,14 @@ struct PendingRequest : ListNode<PendingRequest> {
   std::uint64_t issued_bytes = 0;  // The prefix that has been split into pieces.
   std::uint32_t piece_count = 0;   // Of those, the incomplete ones.
   StatusCode code = StatusCode::kOk;
-  std::uint64_t backlog_block_count = 0;  // Of its volume, once it was accepted.
+  // Of its volume, once it was accepted.
+  std::uint64_t backlog_block_count = 0;
+  std::uint32_t backlog_request_count = 0;
   bool is_conforming = false;
   bool is_marked = false;                             // See RequestPipeline::mark_mutations.
   std::unique_ptr<AllocationMap> allocation_map;      // kBlockStatus only
   const wire::BaseSnapshot* base_snapshot = nullptr;  // See Request::base_snapshot_id.
   RequestTimeline timeline;
-  Duration arrival_unpolled_time{};  // PollGaps::get_total() at its arrival.
 };
 
 class Piece;
@@ -48,6 +50,7 @@ class PieceOwner {
   BlockCipher cipher;
   BufferPool& buffer_pool;
   qos::ServiceCounters service_counters;
+  qos::ReservationMeter reservation_meter;
   // Of the pieces that have never been sent.
   std::uint32_t unsent_request_count = 0;
   std::uint32_t unsent_block_count = 0;
@@ -97,6 +100,7 @@ class Piece : public replication::StripeOperation,
 
  private:
   wire::Flags take_cap_flags() final;
+  bool charge_reservation(TimePoint now) final;
   void on_blocks(std::span<const wire::ReceivedBlock> blocks) override;
   void on_list(const wire::ReceivedList& list) override;
   void on_completion(StatusCode code, qos::Phase phase) override;

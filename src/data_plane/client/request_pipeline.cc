@@ -91,13 +91,12 @@ struct Slice {
   std::uint32_t transfer_bytes = 0;
 };
 
-// `slice_bytes_max` is a divisor of kChunkBytes.
-Slice get_next_slice(const PendingRequest& pending, std::uint32_t slice_bytes_max) {
+Slice get_next_slice(const PendingRequest& pending) {
   const Request& request = pending.request;
   const std::uint64_t offset = request.offset_bytes + pending.issued_bytes;
   std::uint64_t length = request.length_bytes - pending.issued_bytes;
   if (has_data(request))
-    length = std::min<std::uint64_t>(length, slice_bytes_max - offset % slice_bytes_max);
+    length = std::min<std::uint64_t>(length, kChunkBytes - offset % kChunkBytes);
   if (request.operation == Operation::kWrite || request.operation == Operation::kTrim) {
     if (offset % kBlockBytes != 0) {
       length = std::min<std::uint64_t>(length, kBlockBytes - offset % kBlockBytes);
@@ -124,7 +123,6 @@ RequestPipeline::RequestPipeline(EngineContext& context, const wire::Lease& leas
       is_read_only_(lease.stripes.front().capability.is_read_only != 0),
       base_snapshots_(lease.base_snapshots),
       size_bytes_(lease.size_bytes),
-      active_block_count_max_(2 * wire::kCreditWindowMax * layout.stripe_count),
       submission_gate_(lease.stripes.front().capability.qos, qos::CapGate::kSubmissionBurst),
       completion_gate_(lease.stripes.front().capability.qos, qos::CapGate::kCompletionBurst) {
   set_settings(lease.stripes.front().capability.qos);
@@ -158,7 +156,7 @@ void RequestPipeline::apply_reservation() {
   qos::Settings settings = settings_;
   settings.reservation_iops = std::min(settings.reservation_iops, reservation_iops_max_);
   arrival_curve_.set_settings(settings);
-  reservation_meter_.set_reservation(settings.reservation_iops, context_.timers.get_time());
+  reservation_meter.set_reservation(settings.reservation_iops, context_.timers.get_time());
   // The gates enforce the caps, so the core's scheduler only orders.
   context_.scheduler.set_policy(
       flow_,
@@ -202,7 +200,7 @@ Status RequestPipeline::submit(Request& request) {
   if (!is_valid(request)) return {StatusCode::kInvalidArgument};
   if (const Status status = check_backlog(request); !status.is_ok()) {
     accounting_.record_busy();
-    if (bulk_count_ == 0) standing_queue_.record_refusal(context_.core.get_time());
+    backlog_limit_.record_refusal(bulk_count_ == 0, context_.core.get_time());
     // The curve measures the offered load.
     arrival_curve_.record_request(count_blocks(layout, request), is_small(request),
                                   context_.core.get_time());
@@ -220,7 +218,7 @@ Status RequestPipeline::submit(Request& request) {
   const std::uint32_t request_block_count = count_blocks(layout, request);
   pending.backlog_block_count = backlog_block_count_ += request_block_count;
   backlog_limit_.record_acceptance(request_block_count, context_.core.get_time());
-  ++request_count_;
+  pending.backlog_request_count = ++request_count_;
   ++queued_request_count_;
   queued_bytes_ += get_transfer_bytes(request);
   link_once(context_.woken_pipelines, *this);
@@ -246,33 +244,31 @@ bool RequestPipeline::is_valid(const Request& request) const {
           (request.data != nullptr && request.length_bytes <= kTransferBytesMax));
 }
 
-RequestPipeline::Backlog RequestPipeline::get_backlog() const {
-  Backlog backlog{.block_count = backlog_block_count_};
+Duration RequestPipeline::get_age(const PendingRequest& pending) const {
+  return context_.core.get_time() - pending.timeline.arrival_time - pending.timeline.times.own_cap;
+}
+
+BacklogLimit::Backlog RequestPipeline::get_backlog() const {
+  BacklogLimit::Backlog backlog{request_count_, backlog_block_count_};
   const std::uint32_t stuck_count_max =
       context_.timers.get_time() < slow_progress_end_ ? 0 : kStuckRequestCountMax;
   std::uint32_t stuck_count = 0;
   for (const PendingRequest& pending : issued_) {
-    backlog.queue_time = estimate_queue_time(pending.timeline);
-    if (backlog.queue_time < kStuckTime || ++stuck_count > stuck_count_max) return backlog;
+    const Duration age = get_age(pending);
+    if (age < kStuckTime || ++stuck_count > stuck_count_max) {
+      if (!are_writes_blocked_) backlog.oldest_age = age;
+      break;
+    }
     backlog.block_count -= count_blocks(layout, pending.request);
   }
-  return {.block_count = backlog.block_count};
+  return backlog;
 }
 
-// Returns whether `request` would wait too long for others than its own caps. A conforming one is
-// refused only while the shards cannot serve the reservation.
 bool RequestPipeline::is_overloaded(const Request& request) const {
-  if (!options_.bounds_latency) return false;
   const TimePoint now = context_.core.get_time();
-  const bool is_conforming = arrival_curve_.get_conforming_time(is_small(request)) <= now;
-  if (standing_queue_.is_detected(request_count_, now) &&
-      backlog_limit_.is_exceeded_in_overload(backlog_block_count_, is_conforming)) {
-    return true;
-  }
-  if (is_conforming) return false;
-  const Backlog backlog = get_backlog();
-  return backlog_limit_.is_exceeded(backlog.block_count, now,
-                                    are_writes_blocked_ ? Duration{} : backlog.queue_time);
+  return options_.bounds_latency &&
+         backlog_limit_.is_exceeded(
+             get_backlog(), arrival_curve_.get_conforming_time(is_small(request)) <= now, now);
 }
 
 Status RequestPipeline::check_backlog(const Request& request) const {
@@ -289,7 +285,11 @@ Status RequestPipeline::check_backlog(const Request& request) const {
 bool RequestPipeline::has_filled_windows(unsigned window_count) const {
   // A small request must not wait for the large ones that its volume has in flight.
   const std::uint32_t extra_block_count = is_budgeted(queued_.front()) ? 2 * kChunkBlockCount : 0;
-  return active_block_count_ >= window_count * active_block_count_max_ + extra_block_count ||
+  // Enough to fill every stripe's credit windows. The rest waits unsplit and unencrypted.
+  const std::uint64_t block_count_max =
+      std::uint64_t{2} * wire::kCreditWindowMax * layout.stripe_count +
+      settings_.reservation_iops * backlog_limit_.get_base_latency() / 1s;
+  return active_block_count_ >= window_count * block_count_max + extra_block_count ||
          submission_gate_.get_drain_time(issued_request_count_,
                                          std::uint64_t{active_block_count_} * kBlockBytes) >=
              window_count * qos::kInFlightTimeMax ||
@@ -348,19 +348,12 @@ bool RequestPipeline::must_leave_room_for_small_requests() const {
          now < first.timeline.arrival_time + kShortWindowDelayMax;
 }
 
-// Returns whether the next slice must wait until the reservation covers it.
-bool RequestPipeline::must_wait_for_network() const {
-  return congestion_window_.is_full(active_block_count_) && !are_writes_blocked_ &&
-         !queued_.front().is_conforming;
-}
-
 // A submission does not know the time, so a request arrives with the poll that follows it.
 void RequestPipeline::record_arrivals() {
   auto next = queued_.end();
   while (next != queued_.begin() && !std::prev(next)->timeline.has_arrived()) --next;
   for (; next != queued_.end(); ++next) {
     accounting_.record_arrival(next->timeline);
-    next->arrival_unpolled_time = context_.poll_gaps.get_total();
     next->is_conforming = arrival_curve_.record_request(
         count_blocks(layout, next->request), is_small(next->request), context_.core.get_time());
     if (next->is_conforming) context_.core.request_short_steps();
@@ -393,7 +386,7 @@ bool RequestPipeline::has_filled_burst_window() const {
       context_.core.get_bursts().get_burst_count() < kJointBurstCountMin)
     return false;
   const Duration budget = std::max<Duration>(qos::get_tier_budget(tier_priority_), 1us);
-  const Duration latency = std::max(kBurstLatencyMin, media_time_ + network_time_.value_or(0ns));
+  const Duration latency = std::max(kBurstLatencyMin, backlog_limit_.get_base_latency());
   // The second term is what the reservation has in flight at a latency of a whole budget.
   const double window = std::max({2.0 * kBurstRequestCount * latency / budget,
                                   1.0 * settings_.reservation_iops * budget / 1s,
@@ -413,17 +406,11 @@ bool RequestPipeline::prepare_next_slice() {
     context_.timers.schedule(submission_timer_, time);
     return false;
   };
-  if (const TimePoint due_time = reservation_meter_.get_due_time();
-      now < due_time && must_wait_for_network())
-    return wait_until(due_time);
   // Requests for a stalled stripe must not hold the window for long.
   if (const TimePoint deadline = queued_.front().timeline.arrival_time + kShortWindowDelayMax;
       now < deadline && has_filled_burst_window())
     return wait_until(deadline);
-  slice_bytes_max_ = queued_.front().is_conforming || is_small(queued_.front().request)
-                         ? kChunkBytes
-                         : congestion_window_.get_slice_block_count() * kBlockBytes;
-  const Slice slice = get_next_slice(queued_.front(), slice_bytes_max_);
+  const Slice slice = get_next_slice(queued_.front());
   const TimePoint release_time =
       submission_gate_.get_release_time(slice.request_count, slice.transfer_bytes);
   accounting_.set_gate_closed(release_time > now);
@@ -461,13 +448,12 @@ void RequestPipeline::issue_or_schedule_slice() {
 void RequestPipeline::issue_slice() {
   is_scheduled_ = false;
   PendingRequest& pending = queued_.front();
-  const Slice slice = get_next_slice(pending, slice_bytes_max_);
+  const Slice slice = get_next_slice(pending);
   if (const auto next = std::next(queued_.begin());
       next != queued_.end() && next->request.operation == Operation::kWrite)
     prefetch_request_data(next->request, next->request.offset_bytes);
   const std::uint64_t first_chunk = slice.offset_bytes / kChunkBytes;
   const std::uint32_t piece_count = count_pieces(layout, slice.offset_bytes, slice.length_bytes);
-  const bool is_reserved = reservation_meter_.record_slice(block_count, context_.timers.get_time());
   for (std::uint32_t index = 0; index < piece_count; ++index) {
     const std::uint32_t stripe_index = (first_chunk + index) % layout.stripe_count;
     if (request_count_ > 1) prefetch_object(holders_[stripe_index]);
@@ -475,7 +461,6 @@ void RequestPipeline::issue_slice() {
                                           slice.offset_bytes, slice.length_bytes);
     if (slice.request_count > 0 && index == 0) piece.mark_first_part();
     piece.priority = priority;
-    piece.is_reserved = is_reserved;
     piece.slack_us = pending.is_conforming
                          ? overhead_us_
                          : slack_.get_duration(stripe_index, context_.get_saturation_time()) / 1us;
@@ -502,57 +487,23 @@ void RequestPipeline::on_piece_sent() {
   if (!queued_.empty() && !is_scheduled_) link_once(context_.woken_pipelines, *this);
 }
 
-void RequestPipeline::record_reply(const Piece& piece) {
-  slack_.record_queue_time(piece.get_stripe_index(), piece.shard_times.queue_us * 1us);
-  congestion_window_.record_completion(
-      {.block_count = piece.get_transfer_block_count(),
-       .send_time = piece.send_time,
-       .shard_time = piece.shard_times.queue_us * 1us + piece.shard_times.media_us * 1us,
-       .congestion = piece.get_holder().get_congestion(),
-       .has_measured_queue = piece.get_holder().has_measured_queue()},
-      active_block_count_, context_.timers.get_time());
-}
-
-// Returns the part of an issued request's age that a shorter backlog would have saved. Time in the
-// media above `media_time_max` counts as such.
-Duration RequestPipeline::estimate_queue_time(const RequestTimeline& timeline,
-                                              Duration media_time_max) const {
-  return context_.timers.get_time() - timeline.arrival_time - timeline.times.own_cap -
-         std::min(media_time_, media_time_max);
-}
-
-// A backlog collects at the slowest shard, while the requests to the others still complete at once.
-// So the limit follows the age of the oldest request, and not the latency of `completed`.
 void RequestPipeline::update_backlog_limit(const PendingRequest& completed) {
-  const RequestTimeline& oldest = (are_writes_blocked_ ? completed : issued_.front()).timeline;
-  const TimePoint now = context_.timers.get_time();
-  media_time_ = std::max(completed.timeline.times.media, media_time_ - media_time_ / 16);
-  const Duration failover_time = completed.timeline.times.failover;
-  const Duration age = std::max(estimate_queue_time(completed.timeline),
-                                are_writes_blocked_ ? Duration{} : get_backlog().queue_time);
-  backlog_limit_.record_completion(completed.backlog_block_count, age - failover_time, now,
-                                   count_blocks(layout, completed.request));
-  if (&oldest != &completed.timeline) return;
-  // A refusal would not shorten the wait for a program that polls rarely, but it would shorten a
-  // queue in the shard or in the network.
-  const PollGaps& gaps = context_.poll_gaps;
-  const Duration unpolled_time = gaps.get_total() - completed.arrival_unpolled_time;
-  const Duration network_queue_time = std::max<Duration>(
-      oldest.times.network - gaps.get_delay(completed.arrival_unpolled_time), Duration{});
-  const Duration queue_time = estimate_queue_time(oldest, media_time_) - failover_time;
-  standing_queue_.record_completion(
-      request_count_, oldest.arrival_time,
-      std::max(queue_time - PollGaps::add_tick_time(unpolled_time),
-               std::min<Duration>(queue_time, oldest.times.shard_queue + network_queue_time)),
-      now);
+  backlog_limit_.record_completion(
+      {.block_count = count_blocks(layout, completed.request),
+       .found_backlog = {completed.backlog_request_count, completed.backlog_block_count},
+       .arrival_time = completed.timeline.arrival_time,
+       .times = completed.timeline.times,
+       .is_oldest = are_writes_blocked_ || &completed == &issued_.front()},
+      get_backlog(), context_.timers.get_time());
 }
 
 void RequestPipeline::on_piece_completion(Piece& piece) {
   PendingRequest& pending = piece.get_pending_request();
   overlaps_.remove(piece);
-  if (estimate_queue_time(pending.timeline) >= kStuckTime)
+  if (get_age(pending) >= kStuckTime)
     slow_progress_end_ = context_.timers.get_time() + kSlowProgressTimeout;
-  if (!pending.is_conforming && piece.send_time != kNever) record_reply(piece);
+  if (!pending.is_conforming && piece.send_time != kNever)
+    slack_.record_queue_time(piece.get_stripe_index(), piece.shard_times.queue_us * 1us);
   active_block_count_ -= piece.get_transfer_block_count();
   if (active_block_count_ == 0) slack_.record_idle_volume();
   const bool is_last_piece =
@@ -562,7 +513,6 @@ void RequestPipeline::on_piece_completion(Piece& piece) {
     update_backlog_limit(pending);
     if (is_budgeted(pending)) {
       const RequestTimes& times = pending.timeline.times;
-      network_time_ = std::min<Duration>(times.network, network_time_.value_or(times.network));
       overhead_us_ = std::min<Duration::rep>(
           (times.client_queue + times.network + times.shard_queue) / 1us, UINT16_MAX);
     }

@@ -6,11 +6,8 @@
 #include "common/base/fixed_vector.h"
 #include "data_plane/client/backlog_limit.h"
 #include "data_plane/client/batching_slack.h"
-#include "data_plane/client/congestion_window.h"
 #include "data_plane/client/engine_context.h"
 #include "data_plane/client/overlap_tracker.h"
-#include "data_plane/client/reservation_meter.h"
-#include "data_plane/client/standing_queue_detector.h"
 #include "data_plane/qos/arrival_curve.h"
 #include "data_plane/qos/cap_gate.h"
 
@@ -53,7 +50,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   bool is_idle() const { return request_count_ == 0; }
   // Returns whether a request has waited longer than `timeout` for others than its own caps.
   bool has_overdue_request(Duration timeout) const {
-    return !issued_.empty() && estimate_queue_time(issued_.front().timeline) > timeout;
+    return !issued_.empty() && get_age(issued_.front()) > timeout;
   }
   // Schedules `timer` when the pipeline next becomes idle.
   void set_idle_timer(Timer& timer) { idle_timer_ = &timer; }
@@ -73,12 +70,6 @@ class RequestPipeline final : public qos::ScheduledRequest,
   void issue_slice();
 
  private:
-  // The incomplete requests, without the few that are stuck.
-  struct Backlog {
-    std::uint64_t block_count = 0;
-    Duration queue_time{};  // Of the oldest issued one.
-  };
-
   void on_piece_sent() override;
   void on_piece_completion(Piece& piece) override;
 
@@ -88,7 +79,10 @@ class RequestPipeline final : public qos::ScheduledRequest,
   bool is_valid(const Request& request) const;
   const wire::BaseSnapshot* find_base_snapshot(const Request& request) const;
   Status check_backlog(const Request& request) const;
-  Backlog get_backlog() const;
+  // Returns the age of an issued request, without the time behind its own caps.
+  Duration get_age(const PendingRequest& pending) const;
+  // Leaves out the few requests that are stuck.
+  BacklogLimit::Backlog get_backlog() const;
   bool is_overloaded(const Request& request) const;
   void record_arrivals();
   void update_burst();
@@ -100,10 +94,6 @@ class RequestPipeline final : public qos::ScheduledRequest,
   bool overtake_blocked_writes();
   void overtake_large_request();
   bool must_leave_room_for_small_requests() const;
-  bool must_wait_for_network() const;
-  void record_reply(const Piece& piece);
-  Duration estimate_queue_time(const RequestTimeline& timeline,
-                               Duration media_time_max = BacklogLimit::kMediaTimeMax) const;
   void update_backlog_limit(const PendingRequest& completed);
   void schedule_merge_job();
   Duration merge_listings();
@@ -118,8 +108,6 @@ class RequestPipeline final : public qos::ScheduledRequest,
   const bool is_read_only_;
   const std::vector<wire::BaseSnapshot> base_snapshots_;
   std::uint64_t size_bytes_;
-  // Enough to fill every stripe's credit windows. The rest waits unsplit and unencrypted.
-  const std::uint32_t active_block_count_max_;
 
   IntrusiveList<PendingRequest, PendingRequest> queued_;  // Not yet split completely.
   IntrusiveList<PendingRequest, PendingRequest> issued_;
@@ -143,17 +131,10 @@ class RequestPipeline final : public qos::ScheduledRequest,
   qos::Flow flow_;
   qos::ArrivalCurve arrival_curve_;
   qos::Priority tier_priority_{};
-  BacklogLimit backlog_limit_;
-  StandingQueueDetector standing_queue_;
+  BacklogLimit backlog_limit_{context_.stalls};
   TimePoint slow_progress_end_ = kImmediately;  // Until then, no request counts as stuck.
-  Duration media_time_{};                       // The highest among the last completed requests.
-  // The lowest of all small conforming requests. Recent ones include the queue of the bursts.
-  std::optional<Duration> network_time_;
   BatchingSlack slack_{layout.stripe_count};
   std::uint16_t overhead_us_ = 0;  // See wire::FrameHeader::slack_us.
-  CongestionWindow congestion_window_;
-  ReservationMeter reservation_meter_;
-  std::uint32_t slice_bytes_max_ = kChunkBytes;  // Of the scheduled slice.
   bool is_scheduled_ = false;
   bool are_writes_blocked_ = false;
 

@@ -137,14 +137,6 @@ void Holder::add_counters(HolderCounters& sum) const {
   sum.bypass_count += bypass_.get_start_count();
 }
 
-double Holder::get_congestion() const {
-  double congestion = 0;
-  for (const std::uint32_t slot : group_.get_quorum().get_slots()) {
-    congestion = std::max(congestion, group_.get_link(slot).channel.get_congestion());
-  }
-  return congestion;
-}
-
 void Holder::update_grant(const wire::StripeGrant& grant) {
   const wire::StripeGrant& current = group_.get_grant();
   if (state_ >= State::kFenced || grant.capability.lease_epoch != current.capability.lease_epoch ||
@@ -245,7 +237,7 @@ void Holder::run_step() {
     activity_time_ = group_.get_time();
     group_.connect();
   }
-  group_.detect_slow_links();
+  group_.judge_members();
   inspect_members();
   if (takeover_) advance_takeover();
   if (!takeover_) {

@@ -66,15 +66,6 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void add_counters(HolderCounters& sum) const;
   // Returns when reads or writes resumed after the last takeover, failover or rejoin.
   TimePoint get_view_start_time() const { return view_start_time_; }
-  // Returns the highest congestion of the paths to the quorum. See transport::CongestionDetector.
-  double get_congestion() const;
-  // Returns whether the last ping on a short path to the quorum was late.
-  bool has_measured_queue() const {
-    return std::ranges::any_of(group_.get_quorum().get_slots(), [&](std::uint32_t slot) {
-      const transport::Channel& channel = group_.get_link(slot).channel;
-      return channel.is_open() && channel.get_queue_state() == transport::QueueState::kMeasured;
-    });
-  }
 
   // No previous holder can confirm a read through this stripe any more.
   bool has_promises() const { return !takeover_; }

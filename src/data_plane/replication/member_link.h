@@ -43,8 +43,7 @@ class MemberLink final : private transport::ChannelObserver {
   bool is_reachable() const {
     return !is_lost && channel.is_open() && channel.get_health() <= Health::kStalled;
   }
-  // The shard reports that it is slow, or its link has recently been.
-  bool is_slow() const { return channel.is_slow() || timers_.get_time() < slow_link_end; }
+  bool is_slow() const { return channel.is_slow(); }
   // The member is slow, or was so recently that it will probably be slow again.
   bool was_recently_slow() const;
   // Returns what the member must have for any later holder. The writes above `settled_through` were
@@ -79,8 +78,6 @@ class MemberLink final : private transport::ChannelObserver {
   bool is_current = false;
   // After an error, the holder sends the member no request until this time.
   TimePoint retry_time;
-  // See StripeGroup::detect_slow_links.
-  TimePoint slow_link_end;
 
   // These four fields describe the member's last reply.
   bool is_full = false;

@@ -35,7 +35,8 @@ void ReadConfirmer::record_submission(StripeOperation& operation) {
 
 // Bulk reads share the next checks while earlier ones are in flight.
 void ReadConfirmer::record_send(const StripeOperation& operation, const MemberLink& replica) {
-  if (operation.is_conforming() || volume_.requested_count == volume_.confirmed_count)
+  if (operation.is_conforming() || operation.is_reserved_ ||
+      volume_.requested_count == volume_.confirmed_count)
     request_confirmation(operation, replica);
 }
 
@@ -114,6 +115,7 @@ void ReadConfirmer::send_check(MemberLink& link, const StripeOperation& operatio
   link.checked_read_count = volume_.submitted_count;
   // Without settled_through and delta_base, the member has nothing to write to its log.
   link.channel.send({.type = wire::MessageType::kRead,
+                     .is_reserved = operation.is_reserved_,
                      .request_id = kEpochCheckBit | link.checked_read_count,
                      .view_id = group_.get_view_id(),
                      .priority = operation.priority,

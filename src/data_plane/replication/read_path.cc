@@ -121,7 +121,7 @@ void ReadPath::send_request(MemberLink& link, StripeOperation& operation,
   header.flags |= operation.take_cap_flags();
   header.priority = operation.priority;
   header.slack_us = operation.slack_us;
-  header.is_reserved = operation.is_reserved;
+  header.is_reserved = operation.is_reserved_ = operation.charge_reservation(group_.get_time());
   if (operation.kind == StripeOperation::Kind::kList) {
     header.type = wire::MessageType::kList;
     group_.send_request(link, header, {get_object_bytes(operation.make_list_request())});
@@ -136,9 +136,7 @@ void ReadPath::send_request(MemberLink& link, StripeOperation& operation,
 
 bool ReadPath::can_serve(const MemberLink& replica, const StripeOperation& operation) const {
   return group_.get_quorum().contains(replica.slot) && replica.is_current &&
-         !operation.corrupt_slots_.contains(replica.slot) &&
-         replica.channel.admits_request(operation.priority, operation.write.extent.block_count,
-                                        operation.is_reserved);
+         !operation.corrupt_slots_.contains(replica.slot) && replica.channel.has_credit();
 }
 
 // Equal replicas alternate.

@@ -171,7 +171,7 @@ QuorumDefects StripeGroup::count_defects(Quorum option) const {
   return defects;
 }
 
-void StripeGroup::detect_slow_links() {
+void StripeGroup::judge_members() {
   std::array<rpc::ClientConnection*, kCandidateSlot + 1> connections{};
   for (const std::uint32_t slot : link_slots_)
     connections[slot] = links_[slot]->channel.get_connection();

@@ -83,8 +83,8 @@ class StripeGroup {
   bool is_usable(Quorum option) const;
   QuorumDefects count_defects(Quorum option) const;
 
-  // Rates a member as slow for a while if its connection is delayed far more than the others'.
-  void detect_slow_links();
+  // Updates the health of the members that are late. See rpc::FailureDetector.
+  void judge_members();
   // Makes `link` unusable for a while, after a reply that a working member does not give.
   void penalize_link(MemberLink& link);
 

@@ -42,7 +42,6 @@ class StripeOperation : public ListNode<StripeOperation> {
 
   Kind kind = Kind::kRead;
   qos::Priority priority = qos::Priority::kBulk;
-  bool is_reserved = false;    // Whether the volume's reservation covers it, even if it is bulk.
   std::uint16_t slack_us = 0;  // See wire::FrameHeader.
   // A read that may overlap queued writes, and precedes them: none starts until it completes.
   bool is_barrier = false;
@@ -59,11 +58,15 @@ class StripeOperation : public ListNode<StripeOperation> {
   // Called whenever the operation is sent. Only the first call returns wire::kFlagFirstPart and
   // wire::kFlagWholeBlocks.
   virtual wire::Flags take_cap_flags() { return 0; }
+  // Called at the same times. Returns whether the volume's reservation covers the operation, which
+  // then passes the network's window.
+  virtual bool charge_reservation(TimePoint /*now*/) { return false; }
 
  private:
   friend class ReadConfirmer;
   friend class ReadPath;
 
+  bool is_reserved_ = false;       // The result of the last charge_reservation.
   std::uint64_t read_number_ = 0;  // See VolumeConfirmations.
   // While an answered read waits for its confirmation: when to ask all members, and its phase.
   TimePoint check_deadline_;

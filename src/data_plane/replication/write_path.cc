@@ -98,12 +98,13 @@ bool WritePath::start_next() {
   ++unsettled_write_count_;
   unsettled_block_count_ += extent.get_data_block_count();
   const wire::Flags flags = operation.take_cap_flags();
+  const bool is_reserved = operation.charge_reservation(group_.get_time());
   std::uint32_t sent_count = 0;
   for (const std::uint32_t slot : slots) {
     // A member counts half of a write against the caps, so only the first two count it.
     group_.send_write(group_.get_link(slot),
                       {.type = wire::MessageType::kAppend,
-                       .is_reserved = operation.is_reserved,
+                       .is_reserved = is_reserved,
                        .flags = ++sent_count <= 2 ? flags : 0,
                        .priority = operation.priority,
                        .slack_us = operation.slack_us},
@@ -138,9 +139,7 @@ bool WritePath::has_window(const StripeOperation& operation, bool exceeds_credit
   const Extent& extent = operation.write.extent;
   const auto has_credit = [&](std::uint32_t slot) {
     const transport::Channel& channel = group_.get_link(slot).channel;
-    if (exceeds_credit) return channel.can_send();
-    return channel.admits_request(operation.priority, extent.get_data_block_count(),
-                                  operation.is_reserved);
+    return exceeds_credit ? channel.is_open() : channel.has_credit();
   };
   // A member that is catching up paces the writes too, or it might never finish.
   const MemberLink* const forward_target = recovery_.get_forward_target();

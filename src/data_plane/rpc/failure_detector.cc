@@ -55,13 +55,19 @@ TimePoint FailureDetector::update_member(std::size_t index,
            member->get_answered_probe_time(suspect->is_blocked()) >= suspicion.round_start;
   };
   const TimePoint round_end = suspicion.round_start + suspicion.round_length;
-  if (suspicion.late_since != suspect->get_late_since()) {
-    suspicion = {suspect->get_late_since(), now};
-  } else if (get_verdict(index) == Verdict::kFailed) {
+  const bool is_new = suspicion.late_since != suspect->get_late_since();
+  if (is_new) suspicion = {suspect->get_late_since(), now};
+  const auto is_timely = [](const ClientConnection* member) {
+    return member != nullptr && !member->is_late();
+  };
+  suspicion.has_quorum =
+      std::cmp_greater_equal(std::ranges::count_if(members, is_timely), quorum_count);
+  if (get_verdict(index) == Verdict::kFailed) {
     return kNever;
-  } else if (now < round_end) {
+  } else if (!is_new && now < round_end) {
     return round_end;
-  } else if (std::cmp_greater_equal(std::ranges::count_if(members, has_answered), quorum_count)) {
+  } else if (!is_new &&
+             std::cmp_greater_equal(std::ranges::count_if(members, has_answered), quorum_count)) {
     if (!suspicion.is_round_overdue) {
       ++suspicion.missed_round_count;
       suspicion.missed_time += suspicion.round_length;
@@ -86,10 +92,12 @@ TimePoint FailureDetector::update_member(std::size_t index,
 Verdict FailureDetector::get_verdict(std::size_t member_index) const {
   const Suspicion& suspicion = suspicions_[member_index];
   if (suspicion.late_since == kNever) return Verdict::kGood;
-  if (suspicion.missed_round_count < kStalledRoundCount) return Verdict::kLate;
-  const bool has_failed = suspicion.missed_round_count >= kFailedRoundCount &&
-                          suspicion.missed_time >= failure_timeout_;
-  return has_failed ? Verdict::kFailed : Verdict::kStalled;
+  if (suspicion.missed_round_count >= kFailedRoundCount &&
+      suspicion.missed_time >= failure_timeout_) {
+    return Verdict::kFailed;
+  }
+  if (!suspicion.has_quorum) return Verdict::kUnknown;
+  return suspicion.missed_round_count < kStalledRoundCount ? Verdict::kLate : Verdict::kStalled;
 }
 
 }  // namespace keel::rpc

@@ -10,6 +10,7 @@ namespace keel::rpc {
 // The states of a member, from the best to the worst.
 enum class Verdict : std::uint8_t {
   kGood,
+  kUnknown,  // It is late, but so are too many others to tell why.
   kLate,     // Hedge its reads.
   kStalled,  // Bypass it.
   kFailed,   // Leave it out of the next view.
@@ -41,6 +42,7 @@ class FailureDetector {
     Duration round_length{};
     Duration missed_time{};
     std::uint32_t missed_round_count = 0;
+    bool has_quorum = false;        // Enough other members are not late.
     bool is_round_overdue = false;  // The quorum did not answer in time, so the round is void.
   };
 

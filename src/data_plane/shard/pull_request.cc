@@ -9,8 +9,6 @@ using wire::MessageType;
 using wire::Result;
 
 constexpr Duration kOpenTimeout = 2s;
-// A ping skips the source's scheduler and device, which take up to this many round trips.
-constexpr unsigned kRepeatedPingCount = 6;
 
 }  // namespace
 
@@ -131,7 +129,7 @@ void PullRequest::store_trims(std::deque<Extent>& trims) {
 }
 
 void PullRequest::pace_transfer(Transfer& transfer, std::uint32_t paced_block_count) {
-  if (!is_paced()) return transfer.send_request(paced_block_count);
+  if (!is_paced()) return transfer.send_request(paced_block_count, /*is_reserved=*/false);
   get_context().pull_pacer.enqueue(transfer, paced_block_count);
 }
 
@@ -141,7 +139,7 @@ void PullRequest::enqueue_writes(Transfer& transfer, std::uint32_t charged_block
   get_context().enqueue_background(get_member(), get_flow(), transfer);
 }
 
-void PullRequest::Transfer::send_request(std::uint32_t paced_block_count) {
+void PullRequest::Transfer::send_request(std::uint32_t paced_block_count, bool is_reserved) {
   if (request->result_) return;
   if (blocks.empty()) {
     if (request->check_member() != Result::kOk) return request->request_step();
@@ -153,11 +151,10 @@ void PullRequest::Transfer::send_request(std::uint32_t paced_block_count) {
   if (request->channel_.get_health() == transport::Health::kHungMedia) request->request_step();
   request->send_to_source(
       {.type = MessageType::kPullBlocks,
+       .is_reserved = is_reserved,
        .credit = static_cast<std::uint8_t>(blocks.size()),
        .request_id = static_cast<std::uint64_t>(this - request->transfers_.data())},
       {get_object_bytes(body), std::as_bytes(std::span{blocks})});
-  if (request->is_paced() && request->get_context().pull_pacer.is_limited_by_network())
-    request->channel_.measure_queue(kRepeatedPingCount);
 }
 
 // The pull repeats the holder's header, so the source settles that far even if the holder's own
@@ -187,7 +184,7 @@ void PullRequest::on_reply(const wire::Frame& frame) {
 }
 
 void PullRequest::handle_blocks(Transfer& transfer, const wire::Frame& frame) {
-  get_context().pull_pacer.record_reply(transfer, channel_.get_queue_state());
+  get_context().pull_pacer.record_reply(transfer);
   wire::ReceivedBlocks blocks;
   const std::size_t count = transfer.blocks.size();
   if (!wire::parse_blocks(frame, count, blocks)) return set_result(Result::kSourceFailed);

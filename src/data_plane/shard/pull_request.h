@@ -55,9 +55,11 @@ class PullRequest : public Request,
   struct Transfer final : PullPacer::Pull, Task, CommitWaiter {
     enum class State : std::uint8_t { kFree, kWaiting, kSent, kStoring };
 
-    void send_request(std::uint32_t paced_block_count) override;
-    bool needs_source() const override { return !blocks.empty(); }
+    void send_request(std::uint32_t paced_block_count, bool is_reserved) override;
     const Endpoint& get_source() const override { return request->source_.endpoint; }
+    Duration get_base_round_trip() const override {
+      return request->channel_.get_base_round_trip();
+    }
     void start_work() override;
     bool is_write() const override { return true; }
     void on_commit() override;

@@ -92,7 +92,7 @@ class PollingShard final : public Shard {
     const double reservation_iops = static_cast<double>(budget.reservation_iops);
     const double limit_iops = get_recovery_rate(budget);
     context_.pull_pacer.set_rate(limit_iops);
-    context_.pull_pacer.set_reservation(reservation_iops);
+    context_.pull_pacer.set_reservation(budget.reservation_iops);
     set_policy(context_.recovery_flow,
                {.base_iops = reservation_iops,
                 .settings = {.reservation_iops = budget.reservation_iops,

@@ -111,15 +111,30 @@ rpc::ClientConnection* Channel::get_connection() const {
   return connection_ == nullptr ? nullptr : &connection_->rpc;
 }
 
+void Channel::set_verdict(rpc::Verdict verdict) {
+  verdict_ = verdict;
+  if (verdict >= rpc::Verdict::kStalled) connection_->record_stall();
+}
+
 Health Channel::get_health() const {
+  using enum rpc::Verdict;
   if (connection_ == nullptr) return Health::kGood;
   if (is_refused_) return Health::kRefused;
-  if (connection_->is_unreachable()) return Health::kUnreachable;
   const rpc::ClientConnection& rpc = connection_->rpc;
-  if (rpc.is_late() && verdict_ == rpc::Verdict::kFailed) return Health::kSilent;
+  // After an outage of this host, the member that answers last gets its rounds like any other.
+  const bool is_being_judged = rpc.is_established() && (verdict_ == kLate || verdict_ == kStalled);
+  if (connection_->is_unreachable() && !is_being_judged) return Health::kUnreachable;
+  if (rpc.is_late() && verdict_ == kFailed) return Health::kSilent;
   if ((rpc.get_server_status() & wire::kStatusHungMedia) != 0) return Health::kHungMedia;
-  if (!rpc.is_late()) return Health::kGood;
-  return verdict_ == rpc::Verdict::kStalled ? Health::kStalled : Health::kLate;
+  if (!rpc.is_late()) return connection_->is_resuming() ? Health::kLate : Health::kGood;
+  const bool is_stalled =
+      verdict_ == kStalled || (verdict_ == kLate && connection_->stalls_often());
+  return is_stalled ? Health::kStalled : Health::kLate;
+}
+
+std::uint32_t Channel::get_path_credit() const {
+  const double block_count = target_.capability.qos.reservation_iops * (get_round_trip() / 1.0s);
+  return std::min<double>(block_count, wire::kPathCreditMax);
 }
 
 bool Channel::is_slow() const {
@@ -127,7 +142,11 @@ bool Channel::is_slow() const {
 }
 
 Duration Channel::get_round_trip() const {
-  return connection_ == nullptr ? Duration{} : connection_->rpc.get_window().get_round_trip();
+  return is_open_ ? connection_->rpc.get_window().get_round_trip() : Duration{};
+}
+
+Duration Channel::get_base_round_trip() const {
+  return is_open_ ? connection_->rpc.get_window().get_base_round_trip() : Duration{};
 }
 
 Duration Channel::get_media_time() const {

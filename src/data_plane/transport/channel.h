@@ -33,9 +33,8 @@ class ChannelObserver {
   virtual void on_reply(const wire::Frame& frame) = 0;
   // The channel was open and is not any more. Its unanswered requests will never be answered.
   virtual void on_reset() = 0;
-  // The result of get_health, is_slow or is_delayed may have changed. The observer does not hear of
-  // the end of kLate or of a delay. It hears of the start of kLate, kStalled or a delay only if the
-  // channel has unanswered requests.
+  // The result of get_health or is_slow may have changed. The observer hears of the start of kLate
+  // only if the channel has unanswered requests, and may not hear of its end.
   virtual void on_health_change() = 0;
 };
 
@@ -57,24 +56,22 @@ class Channel : public ListNode<Channel> {
   Health get_health() const;
   // The holder's rpc::FailureDetector judges the connections of its members.
   rpc::ClientConnection* get_connection() const;
-  void set_verdict(rpc::Verdict verdict) { verdict_ = verdict; }
+  void set_verdict(rpc::Verdict verdict);
   // Whether the shard reports slow media or a throttled CPU.
   bool is_slow() const;
   Duration get_round_trip() const;
+  // Like get_round_trip, but without any queue.
+  Duration get_base_round_trip() const;
   // Returns how long the device takes for a conforming read, or zero without a recent sample.
   Duration get_media_time() const;
   void record_media_time(Duration sample);
   std::uint32_t get_used_credit() const { return used_credit_; }
   // Returns the blocks that have recently waited in the shard's scheduler, for all its clients.
   std::uint32_t get_shard_backlog() const;
-  bool can_send() const { return is_open_; }
-  bool has_credit() const { return used_credit_ < credit_window_ && is_open_; }
-
-  // The callers of these four go away with the switch.
-  double get_congestion() const { return 0; }
-  QueueState get_queue_state() const { return QueueState::kEmpty; }
-  void measure_queue(unsigned /*repeat_count*/) {}
-  bool admits_request(qos::Priority, std::uint32_t, bool) const { return has_credit(); }
+  bool has_credit() const {
+    return is_open_ &&
+           (used_credit_ < credit_window_ || used_credit_ < credit_window_ + get_path_credit());
+  }
 
   // Requires is_open(). The caller checks has_credit() before a request that moves data.
   // `data` must not change afterwards.
@@ -84,6 +81,8 @@ class Channel : public ListNode<Channel> {
  private:
   friend class ShardConnection;
 
+  // Returns the blocks that the volume's reservation has in the network, and not in the shard.
+  std::uint32_t get_path_credit() const;
   void send_open();
   void transmit(wire::FrameHeader header, std::initializer_list<Bytes> body, const Buffer& data);
   bool has_valid_proof(const wire::Frame& frame) const;

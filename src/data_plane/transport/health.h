@@ -15,6 +15,4 @@ enum class Health : std::uint8_t {
   kRefused,      // The shard lacks the member or rejects the capability.
 };
 
-enum class QueueState : std::uint8_t { kEmpty, kSuspected, kMeasured, kConfirmed };
-
 }  // namespace keel::transport

@@ -9,8 +9,10 @@ namespace {
 constexpr Duration kLinger = 2s;
 // A shard that is avoided may send no more replies, so its reports expire.
 constexpr Duration kBacklogLifetime = 10ms;
-constexpr Duration kMediaTimeLifetime = 1s;
+constexpr Duration kMediaTimeLifetime = rpc::kSweepInterval;
 constexpr Duration kUnreachableTime = 3s;
+// A shard that resumes is avoided for this fraction of its stall.
+constexpr int kResumptionDivisor = 8;
 
 }  // namespace
 
@@ -46,6 +48,14 @@ std::uint32_t ShardConnection::register_channel(Channel& channel) {
   return last_channel_id_;
 }
 
+bool ShardConnection::is_resuming() const {
+  return pool_.get_timers().get_time() < resumption_end_;
+}
+
+bool ShardConnection::stalls_often() const {
+  return rpc.get_late_since() < stall_ends_.front() + rpc::kSweepInterval;
+}
+
 std::uint32_t ShardConnection::get_backlog() const {
   return pool_.get_timers().get_time() < backlog_time_ + kBacklogLifetime ? backlog_block_count_
                                                                           : 0;
@@ -63,6 +73,7 @@ void ShardConnection::record_media_time(Duration sample) {
 void ShardConnection::on_established() {
   unreachable_timer_.cancel();
   is_unreachable_ = false;
+  stall_start_ = kNever;
   for (Channel& channel : channels_) channel.send_open();
   notify_channels(true);
 }
@@ -93,6 +104,11 @@ void ShardConnection::on_health_change() {
   } else {
     unreachable_timer_.cancel();
     affects_all |= std::exchange(is_unreachable_, false);
+    if (const TimePoint now = timers.get_time(); stall_start_ != kNever) {
+      const Duration stall_time = now - std::exchange(stall_start_, kNever);
+      resumption_end_ = now + std::min(stall_time, kUnreachableTime) / kResumptionDivisor;
+      stall_ends_ = {stall_ends_.back(), now};
+    }
   }
   notify_channels(affects_all);
 }

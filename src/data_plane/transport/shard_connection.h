@@ -19,6 +19,12 @@ class ShardConnection final : private rpc::ConnectionObserver {
   void unregister_channel(std::uint32_t channel_id) { channels_by_id_.erase(channel_id); }
 
   bool is_unreachable() const { return is_unreachable_; }
+  // A FailureDetector has found that the present silence is the shard's, and not this host's.
+  void record_stall() { stall_start_ = rpc.get_late_since(); }
+  // The shard answers again after such a stall, and is probably working off its backlog.
+  bool is_resuming() const;
+  // The last two such stalls were recent, so a silence is probably another one.
+  bool stalls_often() const;
   std::uint32_t get_backlog() const;
   Duration get_media_time() const;
   void record_media_time(Duration sample);
@@ -42,6 +48,9 @@ class ShardConnection final : private rpc::ConnectionObserver {
   TimePoint backlog_time_;
   Duration media_time_{};
   TimePoint media_time_expiry_;
+  TimePoint resumption_end_ = kImmediately;
+  TimePoint stall_start_ = kNever;
+  std::array<TimePoint, 2> stall_ends_{kImmediately, kImmediately};  // The latest is last.
   std::uint16_t server_status_ = 0;
   bool is_unreachable_ = false;
   bool has_reported_version_ = false;

@@ -95,6 +95,8 @@ inline constexpr ShardStatus kStatusHungMedia = 1U << 1;
 // its unanswered credit is below the window that the shard last granted.
 inline constexpr std::uint32_t kCreditWindowMin = kChunkBlockCount;
 inline constexpr std::uint32_t kCreditWindowMax = 128;
+// A channel adds the volume's reservation times the round trip, up to this much.
+inline constexpr std::uint32_t kPathCreditMax = 3 * kCreditWindowMax;
 
 inline constexpr std::size_t kBodyBytesMax = 20 << 10;
 

@@ -296,18 +296,24 @@ TEST(BusyTest, VolumeAboveItsReservationStillGetsItAtAHighLatency) {
 }
 
 TEST(BusyTest, LimitReturnsGraduallyAfterABacklogHasDrained) {
-  client::BacklogLimit limit;
+  const client::StallAllowance core_stalls;
+  client::BacklogLimit limit{core_stalls};
   TimePoint now;
-  const auto complete_requests = [&](std::uint64_t backlog, Duration latency, Duration duration) {
-    for (const TimePoint end = now + duration; now < end; now += 100us)
-      limit.record_completion(backlog, latency, now);
+  const auto complete_requests = [&](std::uint32_t backlog, Duration latency, Duration duration) {
+    for (const TimePoint end = now + duration; now < end; now += 100us) {
+      limit.record_completion({.found_backlog = {backlog, backlog}, .arrival_time = now - latency},
+                              {backlog, backlog, latency}, now);
+    }
+  };
+  const auto is_exceeded = [&](std::uint32_t backlog) {
+    return limit.is_exceeded({backlog, backlog}, /*is_conforming=*/false, now);
   };
   complete_requests(20, 10ms, 100ms);
   complete_requests(1, 100us, 10ms);
-  EXPECT_FALSE(limit.is_exceeded(20, now));
-  EXPECT_TRUE(limit.is_exceeded(40, now));
+  EXPECT_FALSE(is_exceeded(20));
+  EXPECT_TRUE(is_exceeded(40));
   complete_requests(1, 100us, 300ms);
-  EXPECT_FALSE(limit.is_exceeded(4096, now));
+  EXPECT_FALSE(is_exceeded(4096));
 }
 
 }  // namespace

@@ -105,7 +105,6 @@ std::uint64_t count_reads_of_idle_replica(int write_count) {
   capability.stripe_index = 0;
   capability.stripe_count = 1;
   lease.stripes[0].member_signatures.fill(wire::sign_capability(kNodeKey, capability));
-  cluster.engine_options.skips_startup_window = true;
   TestClient writer{cluster, lease};
   for (int index = 0; index < write_count; ++index)
     writer.run(Operation::kWrite, 0, kBlockBytes, 1);

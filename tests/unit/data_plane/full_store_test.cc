@@ -391,7 +391,6 @@ TEST_F(FullStaleReplicaTest, AFencedHolderReadsNothing) {
 // Only the end of the sync frees the tail, although its writes have been trimmed since.
 void rejoin_behind_stale_tail(std::uint64_t sync_bytes, bool has_tail = true) {
   TestCluster cluster;
-  cluster.engine_options.skips_startup_window = true;
   install_small_disk(cluster, 1);
   TestClient client{cluster, TestCluster::make_lease(1)};
   const std::uint64_t offset = fill_store(client) - 3 * kChunkBytes;
@@ -438,7 +437,6 @@ class AdoptedTailTest : public testing::Test {
   static constexpr simulation::HostId kStaleReplicaHost{1};
 
   void leave_write_in_tail(bool is_acknowledged) {
-    cluster_.engine_options.skips_startup_window = true;
     {
       TestClient client{cluster_, TestCluster::make_lease(1)};
       client.run(Operation::kWrite, 0, kWriteBytes, 1);

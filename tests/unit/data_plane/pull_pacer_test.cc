@@ -12,11 +12,14 @@ namespace {
 class PullPacerTest : public testing::Test {
  protected:
   static constexpr std::uint32_t kBlockCount = 16;
-  static constexpr int kWindow = PullPacer::kOutstandingBlockCountMax / kBlockCount;
+  // Of one source.
+  static constexpr int kWindow = PullPacer::kOutstandingBlockCountMax / 2 / kBlockCount;
 
   struct TestPull final : PullPacer::Pull {
-    void send_request(std::uint32_t /*block_count*/) override { is_sent = true; }
-    bool needs_source() const override { return false; }
+    void send_request(std::uint32_t /*block_count*/, bool /*is_reserved*/) override {
+      is_sent = true;
+    }
+    Duration get_base_round_trip() const override { return {}; }
     const Endpoint& get_source() const override { return kAnyIpv4Endpoint; }
     bool is_sent = false;
   };
@@ -72,25 +75,21 @@ class LinkSource {
   struct LinkPull final : PullPacer::Pull {
     explicit LinkPull(LinkSource& owner) : source(owner) {}
 
-    void send_request(std::uint32_t block_count) override {
+    void send_request(std::uint32_t block_count, bool /*is_reserved*/) override {
       const TimePoint now = source.timers_.get_time();
-      has_queued = source.link_free_time_ > now + 1ms;
       source.link_free_time_ =
           std::max(source.link_free_time_, now) + block_count * source.block_time_;
       source.block_count_ += block_count;
       source.timers_.schedule(reply_timer, source.link_free_time_ + 200us);
     }
-    bool needs_source() const override { return true; }
+    Duration get_base_round_trip() const override { return 200us; }
     const Endpoint& get_source() const override { return source.endpoint_; }
     void handle_reply() {
-      using enum transport::QueueState;
-      source.pacer_.record_reply(*this, has_queued ? kMeasured : kEmpty);
       source.pacer_.release(*this);
       source.pacer_.enqueue(*this, kPullBlockCount);
     }
 
     LinkSource& source;
-    bool has_queued = false;
     Timer reply_timer{[this] { handle_reply(); }};
   };
 
@@ -115,7 +114,7 @@ TEST_F(PullPacerTest, SlowSourceLeavesTheReservationToAnother) {
   timers.set_time(TimePoint{1s});
   pacer.set_rate(2 * kReservationIops);
   pacer.set_reservation(kReservationIops);
-  const LinkSource slow_source{timers, pacer, 1, /*block_time=*/2ms, /*pull_count=*/24};
+  const LinkSource slow_source{timers, pacer, 1, /*block_time=*/2ms, /*pull_count=*/240};
   const LinkSource healthy_source{timers, pacer, 2, /*block_time=*/4us, /*pull_count=*/8};
   run_timers_until(timers, TimePoint{11s});
   EXPECT_GE(slow_source.get_block_count() + healthy_source.get_block_count(),
@@ -134,7 +133,7 @@ TEST(PullPacerSourcesTest, VerySlowSourceLeavesTheReservationToAnother) {
       timers.set_time(TimePoint{1s});
       pacer.set_rate(2 * kReservationIops);
       pacer.set_reservation(kReservationIops);
-      const LinkSource slow_source{timers, pacer, 1, block_time, /*pull_count=*/24};
+      const LinkSource slow_source{timers, pacer, 1, block_time, /*pull_count=*/240};
       run_timers_until(timers, TimePoint{healthy_start_time});
       const LinkSource healthy_source{timers, pacer, 2, /*block_time=*/4us, /*pull_count=*/8};
       for (int second = 0; second < 15; ++second) {

@@ -1,0 +1,115 @@
+#include "data_plane/client/backlog_limit.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace keel::client {
+namespace {
+
+constexpr Duration kLatencyTarget = BacklogLimit::kLatencyTarget;
+// This much time in the media comes on top of the target, so that volumes still queue for slow
+// media, and compete by weight.
+constexpr Duration kMediaTimeMax = kLatencyTarget / 2;
+// A volume above its reservation normally has a queue of kLatencyTarget, so only a longer one may
+// cost it a part of its reservation.
+constexpr Duration kReservedLatencyMax = 3 * kLatencyTarget;
+// The time constant of the limit's growth. A drained volume has credit at its shards, so its next
+// requests are prompt, and say nothing about a longer burst.
+constexpr Duration kGrowthTime = 5 * kLatencyTarget;
+// Refusals shorten a standing queue, which must not end them at once.
+constexpr Duration kDetectionDuration = 20 * kLatencyTarget;
+
+// Below qos::kReservationMargin, so that the shards also work off a backlog.
+constexpr double kReservationMargin = 1.03;
+constexpr double kGainMax = 0.25;
+// A shorter backlog is no standing queue. That of a quarter adds nothing to the path's latency.
+constexpr std::uint32_t kRequestCountMin = 32;
+constexpr std::uint32_t kShortRequestCountMax = kRequestCountMin / 4;
+// The burst of 64 requests that a budget covers, and those that arrive while it is served.
+constexpr std::uint32_t kBurstRequestCountMax = 96;
+
+}  // namespace
+
+void BacklogLimit::set_reservation(std::uint64_t iops) {
+  accepted_tag_.set_rate(kReservationMargin * iops);
+}
+
+Duration BacklogLimit::get_queue_time(Duration age) const {
+  return age - std::min(media_time_, kMediaTimeMax) - get_network_time_min();
+}
+
+bool BacklogLimit::is_exceeded(const Backlog& backlog, bool is_conforming, TimePoint now) const {
+  const Time wait = backlog.block_count * time_per_block_;
+  if (is_conforming || (accepted_tag_.has_rate() && accepted_tag_.get_time() <= now)) {
+    return now < standing_queue_end_ && backlog.request_count >= kRequestCountMin &&
+           wait > (is_conforming ? kLatencyTarget : kReservedLatencyMax);
+  }
+  // The estimate learns only from completions.
+  return wait > kLatencyTarget ||
+         std::min(get_queue_time(backlog.oldest_age), now - completion_time_) > kLatencyTarget;
+}
+
+// A program that has been stalled submits the requests of that time together.
+void BacklogLimit::record_acceptance(std::uint32_t block_count, TimePoint now) {
+  if (accepted_tag_.get_time() <= now + kLatencyTarget)
+    accepted_tag_.charge(block_count, now - StallAllowance::kStallTimeMax);
+}
+
+// The queue stays short only because of the refusals, so each prolongs a detection while half of
+// the queue remains.
+void BacklogLimit::record_refusal(bool is_backlog_conforming, TimePoint now) {
+  if (is_backlog_conforming && now < standing_queue_end_ && standing_time_ > kLatencyTarget / 2)
+    standing_queue_end_ = now + kDetectionDuration;
+}
+
+// A backlog collects at the slowest shard, while the requests to the others still complete at once.
+// So the limit follows the age of the oldest request, and not the latency of the completed one.
+void BacklogLimit::record_completion(const Completion& completion, const Backlog& backlog,
+                                     TimePoint now) {
+  const RequestTimes& times = completion.times;
+  media_time_ = std::max(times.media, media_time_ - media_time_ / 16);
+  network_time_min_ = std::min(network_time_min_, times.network);
+  if (completion.found_backlog.request_count <= kShortRequestCountMax || times.network < path_time_)
+    path_time_ = times.network;
+  const Duration age = std::max(now - completion.arrival_time - times.own_cap, backlog.oldest_age);
+  update_time_per_block(completion, get_queue_time(age) - times.failover, now);
+  if (completion.is_oldest) detect_standing_queue(completion, backlog.request_count, now);
+}
+
+void BacklogLimit::update_time_per_block(const Completion& completion, Duration queue_time,
+                                         TimePoint now) {
+  // The estimate follows within about a quarter of a backlog, whatever the volume's rate is.
+  // After a long gap, the means describe an earlier load.
+  const double block_count = completion.found_backlog.block_count;
+  const double gap = (now - std::exchange(completion_time_, now)) / Time{kGrowthTime};
+  const double gain = gap >= 1 ? 1 : std::min(4 * completion.block_count / block_count, kGainMax);
+  mean_block_count_ += gain * (block_count - mean_block_count_);
+  mean_queue_time_ += gain * (queue_time - mean_queue_time_);
+  // A time far below the target is mostly not queueing, and says little about the rate.
+  const bool is_queueing = mean_queue_time_ > kLatencyTarget / 4;
+  const Time estimate = is_queueing ? mean_queue_time_ / mean_block_count_ : kTimePerBlockMin;
+  time_per_block_ = std::max(estimate, time_per_block_ / (1 + gap));
+}
+
+// A queue moves steadily. So the time for which one request has been the oldest is a stall, whether
+// of the link, a shard or this core. The backlog of a burst is no standing queue either, unless
+// requests that arrive after it was found late are late too.
+void BacklogLimit::detect_standing_queue(const Completion& completion, std::uint32_t request_count,
+                                         TimePoint now) {
+  const TimePoint start_time = completion.arrival_time + completion.times.own_cap;
+  stalls_.record_stall(now - std::max(std::exchange(oldest_completion_time_, now), start_time),
+                       now);
+  const Duration allowance = std::max(stalls_.get_duration(now), core_stalls_.get_duration(now));
+  standing_time_ = now - start_time - completion.times.failover - media_time_ - path_time_;
+  const bool is_drained = request_count < kShortRequestCountMax;
+  if (is_drained) standing_queue_end_ = kImmediately;
+  if (is_drained || standing_time_ <= std::max(kLatencyTarget, allowance)) {
+    late_time_ = kNever;
+    return;
+  }
+  late_time_ = std::min(late_time_, now);
+  if (completion.arrival_time >= late_time_ || request_count > kBurstRequestCountMax)
+    standing_queue_end_ = now + kDetectionDuration;
+}
+
+}  // namespace keel::client
