@@ -2,13 +2,12 @@
 
 import json
 import os
-import socket
-from pathlib import Path
 
 import pytest
 
 from checked_disk import CheckedDisk
 from harness import KEEL_BINARY, run_command
+from namespaces import get_kernel_counter, list_interfaces, list_namespaces
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 
@@ -31,21 +30,8 @@ fault = [{ at = "100ms", action = "kill", node = 1 }, { at = "300ms", action = "
 """
 
 
-def list_namespaces(cluster_id):
-    return sorted(path.name for path in Path("/run/netns").glob(f"keel-dev-{cluster_id}-*"))
-
-
-def list_interfaces(cluster_id):
-    return [name for _, name in socket.if_nameindex() if name.startswith(f"keel{cluster_id[:7]}")]
-
-
 def count_kernel_datagrams(cluster):
-    """Returns the UDP datagrams that kernel sockets have received in the shards' namespaces."""
-    total = 0
-    for name in list_namespaces(cluster.get_cluster_id()):
-        lines = run_command("ip", "netns", "exec", name, "cat", "/proc/net/snmp").stdout.split("\n")
-        total += int([line for line in lines if line.startswith("Udp:")][1].split()[1])
-    return total
+    return get_kernel_counter(cluster, "Udp", "InDatagrams")
 
 
 def count_packets_to_shards(cluster):

@@ -12,6 +12,9 @@ from checked_disk import BLOCK_BYTES, create_filled_volume
 from harness import TIMEOUT_SECONDS
 
 UNKNOWN_VERSION = 99
+# See src/data_plane/rpc/packet.h.
+HEADER_BYTES = 28
+HELLO, REFUSAL, UNKNOWN_CONNECTION, PROBE = 1, 2, 3, 6
 
 
 def compute_crc32c(data):
@@ -66,24 +69,39 @@ def test_record_of_an_unknown_version_stops_the_controller_but_no_io(cluster):
     cluster.wait_until_healthy()
 
 
-def test_shard_of_an_unknown_version_is_logged_once_and_gets_no_request(cluster):
+def make_packet(packet_type, connection_id, body):
+    return struct.pack("<BxH4s20x", packet_type, HEADER_BYTES + len(body), connection_id) + body
+
+
+def make_refusal(hello):
+    """Every version keeps the layout of a hello's start and of a refusal."""
+    nonce, connection_id = struct.unpack_from("16x16s32x4s", hello, HEADER_BYTES)
+    offer = struct.pack("<4HQ", UNKNOWN_VERSION, UNKNOWN_VERSION, 1, 1, 0)
+    return make_packet(REFUSAL, connection_id, offer + nonce + struct.pack("<Q", 10_000))
+
+
+def make_unknown_connection(probe):
+    return make_packet(UNKNOWN_CONNECTION, probe[-20:-16], probe[-16:])
+
+
+def test_shard_of_an_unknown_version_is_logged_once(cluster):
     disk = create_filled_volume(cluster)
     node = cluster.get_stripe_nodes("data")[0]
     shard, = tomllib.loads(cluster.get_config_path(node).read_text())["shard"]
     address = ("127.0.0.1", int(shard["listen"].rpartition(":")[2]))
-    with socket.create_connection(address, TIMEOUT_SECONDS) as connection:
-        hello = bytearray(connection.recv(BLOCK_BYTES))
-    # The frame starts with its checksum, and has the version at byte 64 in every version.
-    struct.pack_into("<Q", hello, 64, UNKNOWN_VERSION)
-    struct.pack_into("<I", hello, 0, compute_crc32c(hello[4:]))
-
     cluster.run_dev("kill", node)
-    with socket.create_server(address) as listener:
-        listener.settimeout(TIMEOUT_SECONDS)
-        for _ in range(3):
-            with listener.accept()[0] as connection:
-                connection.sendall(hello)
-                assert connection.recv(1) == b""
+    with socket.socket(type=socket.SOCK_DGRAM) as port:
+        port.bind(address)
+        port.settimeout(TIMEOUT_SECONDS)
+        disk.write_random_blocks(1)
+        hello_count = 0
+        while hello_count < 3:
+            packet, client = port.recvfrom(1 << 16)
+            if packet[0] == HELLO:
+                hello_count += 1
+                port.sendto(make_refusal(packet), client)
+            elif packet[0] == PROBE:
+                port.sendto(make_unknown_connection(packet), client)
         disk.verify_volume()
     log = (cluster.directory / "agent/log").read_text()
     assert log.count(f'endpoint="{shard["listen"]}" protocol_version={UNKNOWN_VERSION} ') == 1
