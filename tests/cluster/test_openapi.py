@@ -127,6 +127,7 @@ def call_node_operations(call):
 
 def call_cluster_operations(call):
     call("update_recovery_settings", {"limit_percent": 30})
+    call("upgrade_cluster", {})
     call("finish_restore")
     call("remove_controller", name="controller-0")
     call("discard_orphans")

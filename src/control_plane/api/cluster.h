@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "control_plane/api/heartbeat.h"
+#include "control_plane/api/upgrade.h"
 
 namespace keel::api {
 
@@ -47,6 +48,7 @@ struct NodeInfo {
   // two members.
   std::optional<std::uint64_t> dependent_stripe_count;
   std::vector<OfflineShard> offline_shards;
+  Release release;
 };
 
 // The combined progress of resyncs, rebuilds, drains and moves.
@@ -100,6 +102,8 @@ struct ClusterStatus {
   std::uint64_t overloaded_shard_count = 0;
   RecoveryProgress recovery;
   RestoreStatus restore;
+  FeatureLevel feature_level = kFirstFeatureLevel;
+  std::vector<ReleaseCount> releases;
 
   // Capacities are sums over the active nodes that are up.
   std::uint64_t capacity_iops = 0;

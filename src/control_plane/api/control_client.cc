@@ -556,6 +556,10 @@ RecoverySettings ControlClient::update_recovery_settings(const UpdateRecoveryReq
   return transport_->post_json<RecoverySettings>(kRecoveryPath, request);
 }
 
+UpgradeResult ControlClient::upgrade_cluster(const UpgradeRequest& request) {
+  return transport_->post_json<UpgradeResult>(kUpgradePath, request);
+}
+
 void ControlClient::cancel_calls() { transport_->cancel_calls(); }
 
 }  // namespace keel::api

@@ -147,6 +147,9 @@ class ControlClient {
   // admission refuses.
   RecoverySettings update_recovery_settings(const UpdateRecoveryRequest& request);
 
+  // Throws kConflict, naming the daemons that do not support the level.
+  UpgradeResult upgrade_cluster(const UpgradeRequest& request);
+
   // Both ask every controller at once, and lack what was reported to those that do not answer.
   ActivityInfo get_volume_activity(const std::string& name);
   ClusterActivity get_cluster_activity(ActivityOrder order, std::uint32_t volume_count_max,

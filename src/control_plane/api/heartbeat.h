@@ -7,6 +7,7 @@
 
 #include "common/base/endpoint.h"
 #include "common/model/member_list.h"
+#include "common/model/release.h"
 #include "common/model/shard_report.h"
 #include "data_plane/qos/cost_model.h"
 #include "data_plane/qos/usage.h"
@@ -127,6 +128,7 @@ struct Heartbeat {
   // The last recorded_generations in a reply, also to an earlier process. Absent if the previous
   // heartbeat has got them.
   std::optional<RecordedGenerations> recorded_generations{};
+  std::optional<Release> release = get_release();  // A request that omits it has the controller's.
 };
 
 struct StoreDirective {
@@ -146,7 +148,8 @@ struct StoreDirective {
   bool may_start_serving = true;
   // The store makes it durable before its next heartbeat. Zero if this one was not recorded.
   std::uint64_t next_generation = 0;
-  wire::NodeKey node_key{};  // The shard verifies capabilities with it.
+  wire::NodeKey node_key{};                         // The shard verifies capabilities with it.
+  FeatureLevel feature_level = kFirstFeatureLevel;  // The cluster's.
 };
 
 struct HeartbeatReply {

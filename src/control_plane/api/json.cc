@@ -88,7 +88,7 @@ KEEL_JSON_FIELDS(wire::LeaseReport, volume_id, lease_epoch, report_number, is_re
                  attach_epoch, is_exclusive, suspension, io_totals);
 KEEL_JSON_FIELDS(AttachRequest, volume_name, holder, is_forced, expected_lease_epoch,
                  expected_volume_id, request_id, protocol_version, is_standby,
-                 has_predecessor_exited, attach_epoch_max);
+                 has_predecessor_exited, attach_epoch_max, release);
 KEEL_JSON_FIELDS(HolderReport, report, grants_revision, activity, claim);
 KEEL_JSON_FIELDS(NextLease, lease_epoch, is_takeover);
 KEEL_JSON_FIELDS(LeaseUpdate, volume_id, lease_epoch, is_fenced, grants, needs_claim, is_suspended,
@@ -100,7 +100,7 @@ KEEL_JSON_FIELDS(StoreInventory, store_id, entries, cursor, next_member_id);
 KEEL_JSON_FIELDS(RecordedGenerations, stores, signature);
 KEEL_JSON_FIELDS(Heartbeat, node_name, failure_domain, instance_id, heartbeat_number, stores,
                  offline_shards, protocol_version, inventories, allocations, has_had_store,
-                 effect_revision, recorded_generations);
+                 effect_revision, recorded_generations, release);
 KEEL_JSON_FIELDS(qos::Usage, request_us, byte_us, shifted_us);
 KEEL_JSON_FIELDS(qos::Restriction, is_confined, is_demoted);
 KEEL_JSON_FIELDS(qos::LeaseUsage, volume_id, lease_epoch, usage);
@@ -111,14 +111,15 @@ KEEL_JSON_FIELDS(MemberList, revision, records, deleted_member_ids, retentions);
 KEEL_JSON_FIELDS(RecoveryBudget, reservation_iops, limit_iops);
 KEEL_JSON_FIELDS(StoreDirective, store_id, is_refused, refusal_reason, members, recovery_budget,
                  witness_space_bytes, needs_inventory, may_start_serving, next_generation, node_key,
-                 queried_volume_ids, inventory_cursor);
+                 queried_volume_ids, inventory_cursor, feature_level);
 KEEL_JSON_FIELDS(HeartbeatReply, stores, may_format_quarantined, may_format_blank, effect_revision,
                  recorded_generations, needs_repetition);
 
 KEEL_JSON_FIELDS(StoreInfo, heartbeat, replica_count, witness_count, booked_iops, booked_bytes,
                  shard_index, member_count, is_draining, is_hung);
 KEEL_JSON_FIELDS(NodeInfo, name, failure_domain, state, is_up, instance_id, member_count, stores,
-                 dependent_stripe_count, offline_shards);
+                 dependent_stripe_count, offline_shards, release);
+KEEL_JSON_FIELDS(ReleaseCount, release, controller_count, node_count, holder_count);
 KEEL_JSON_FIELDS(RecoveryProgress, remaining_bytes, bytes_per_second, remaining_seconds);
 KEEL_JSON_FIELDS(RestoreStatus, phase, unreported_node_count, unverified_volume_count,
                  claimed_volume_count, orphan_member_count, orphan_bytes);
@@ -127,7 +128,9 @@ KEEL_JSON_FIELDS(ClusterStatus, is_healthy, problems, leader, revision, heartbea
                  unconfirmed_stripe_count, degraded_stripe_count, unavailable_stripe_count,
                  replacement_count, moving_member_count, overloaded_shard_count, capacity_iops,
                  overcommitted_iops, reserved_iops, reservable_iops, capacity_bytes, booked_bytes,
-                 used_bytes, recovery, restore);
+                 used_bytes, recovery, restore, feature_level, releases);
+KEEL_JSON_FIELDS(UpgradeRequest, feature_level, ignores_down_daemons);
+KEEL_JSON_FIELDS(UpgradeResult, feature_level);
 
 KEEL_JSON_FIELDS(UpdateRecoveryRequest, reservation_percent, limit_percent,
                  limit_min_bytes_per_second);
@@ -148,6 +151,8 @@ template <>
 inline constexpr bool kRejectsUnknownKeys<NodeSelector> = true;
 template <>
 inline constexpr bool kRejectsUnknownKeys<AttachRequest> = true;
+template <>
+inline constexpr bool kRejectsUnknownKeys<UpgradeRequest> = true;
 template <>
 inline constexpr bool kRejectsUnknownKeys<UpdateRecoveryRequest> = true;
 
@@ -215,6 +220,8 @@ KEEL_JSON_INSTANTIATE(qos::UsageReply);
 KEEL_JSON_INSTANTIATE(NodeInfo);
 KEEL_JSON_INSTANTIATE(std::vector<NodeInfo>);
 KEEL_JSON_INSTANTIATE(ClusterStatus);
+KEEL_JSON_INSTANTIATE(UpgradeRequest);
+KEEL_JSON_INSTANTIATE(UpgradeResult);
 KEEL_JSON_INSTANTIATE(RecoverySettings);
 KEEL_JSON_INSTANTIATE(UpdateRecoveryRequest);
 KEEL_JSON_INSTANTIATE(NodeSelector);

@@ -110,7 +110,8 @@ concept ByteArray = Array<T> && std::same_as<typename T::value_type, std::uint8_
 
 // With kPositional, which is for storage, a struct is an array of its fields in the order of
 // KEEL_JSON_FIELDS, and an identifier is an integer. The fields that a shorter array lacks keep
-// their defaults, so a new field goes at the end.
+// their defaults, so a new field goes at the end. Absent fields at the end are omitted, so an
+// earlier release reads the struct until such a field has a value.
 enum class Layout : std::uint8_t { kNamed, kPositional };
 
 template <Layout kLayout = Layout::kNamed, typename T>
@@ -145,6 +146,7 @@ JsonArena::Value write_value(const T& value) {
     JsonFields<T>::visit(value, [&](const char*, const auto& field) {
       array.push_back(write_value<kLayout>(field));
     });
+    while (!array.empty() && array.back().is_null()) array.pop_back();
     return array;
   } else {
     Value::object_t object;

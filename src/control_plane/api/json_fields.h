@@ -22,6 +22,7 @@ KEEL_JSON_FIELDS(qos::Settings, reservation_iops, limit_iops, limit_bytes_per_se
 KEEL_JSON_FIELDS(Tier, name, qos, p99_budget_us, copy_count);
 KEEL_JSON_FIELDS(RateOverrides, reservation_iops, limit_iops, limit_bytes_per_second, weight);
 KEEL_JSON_FIELDS(Label, key, value);
+KEEL_JSON_FIELDS(Release, version, lowest_level, highest_level);
 KEEL_JSON_FIELDS(Allocation, size_bytes, reservation_iops);
 KEEL_JSON_FIELDS(RecoverySettings, reservation_percent, limit_percent, limit_min_bytes_per_second);
 KEEL_JSON_FIELDS(MemberSizes, replica_bytes, witness_bytes, syncing_bytes, source_count,

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/base/time.h"
+#include "common/model/release.h"
 #include "common/model/volume_activity.h"
 #include "data_plane/wire/lease.h"
 #include "data_plane/wire/messages.h"
@@ -44,6 +45,7 @@ struct AttachRequest {
   // The attach fails if a later one than this epoch's has happened, so a request that outlives its
   // call fences no successor. ControlClient sets it for is_forced.
   std::optional<LeaseEpoch> attach_epoch_max;
+  std::optional<Release> release = get_release();  // A request that omits it has the controller's.
 };
 
 struct HolderReport {

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/model/release.h"
 #include "control_plane/api/operations.h"
 #include "control_plane/api/protocol.h"
 
@@ -54,7 +55,7 @@ Json describe_operation(const Operation& operation, Json& schemas) {
 
 std::string format_openapi_document() {
   Json document{{"openapi", "3.0.3"},
-                {"info", {{"title", "Keel control API"}, {"version", KEEL_VERSION}}}};
+                {"info", {{"title", "Keel control API"}, {"version", get_release().version}}}};
   Json& components = document["components"];
   Json& schemas = components["schemas"];
   for (const Operation& operation : list_operations())

@@ -202,6 +202,8 @@ std::vector<Operation> list_cluster_operations() {
        describe_json<RecoverySettings>},
       {"post", kRecoveryPath, "update_recovery_settings", "Change the recovery budget",
        describe_json<UpdateRecoveryRequest>, describe_json<RecoverySettings>},
+      {"post", kUpgradePath, "upgrade_cluster", "Raise the cluster's feature level",
+       describe_json<UpgradeRequest>, describe_json<UpgradeResult>},
       {"post",
        kFinishRestorePath,
        "finish_restore",

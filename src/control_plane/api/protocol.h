@@ -50,6 +50,7 @@ inline constexpr char kMaintainPath[] = "/v1/nodes/maintain";
 inline constexpr char kActivatePath[] = "/v1/nodes/activate";
 inline constexpr char kRemovePath[] = "/v1/nodes/remove";
 inline constexpr char kRecoveryPath[] = "/v1/recovery";
+inline constexpr char kUpgradePath[] = "/v1/upgrade";
 inline constexpr char kFinishRestorePath[] = "/v1/restore/finish";
 inline constexpr char kOrphansPath[] = "/v1/restore/orphans";
 inline constexpr char kStatusPath[] = "/v1/status";

@@ -25,11 +25,26 @@ std::vector<std::string> list_problems(Database& database, const Context& contex
 
 }  // namespace
 
+std::vector<Daemon> list_daemons(Database& database, const Context& context) {
+  std::vector<Daemon> daemons;
+  for (const auto& [name, entry] : database.get_controllers().get_entries()) {
+    daemons.push_back(
+        {Daemon::Kind::kController, name, entry.heartbeat.release, entry.is_down(context)});
+  }
+  std::ranges::move(list_nodes_and_holders(context), std::back_inserter(daemons));
+  return daemons;
+}
+
 api::ClusterStatus get_status_with_control_plane(Database& database, const Context& context) {
   api::ClusterStatus status = get_cluster_status(context);
   // The control plane's problems come first, because they may cause the other problems.
   const std::vector<std::string> problems = list_problems(database, context);
   status.problems.insert(status.problems.begin(), problems.begin(), problems.end());
+  const std::vector<Daemon> daemons = list_daemons(database, context);
+  status.feature_level = context.state.get_feature_level();
+  status.releases = count_releases(daemons);
+  if (const auto problem = describe_unsupported_level(daemons, status.feature_level))
+    status.problems.insert(status.problems.begin(), *problem);
   status.is_healthy = status.problems.empty();
   for (const auto& [name, entry] : database.get_controllers().get_entries())
     status.heartbeat_revision = std::min(status.heartbeat_revision, entry.revision);

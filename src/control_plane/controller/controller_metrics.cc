@@ -88,6 +88,8 @@ void add_cluster_metrics(MetricSet& metrics, Database& database, const Context& 
   }
   const api::ClusterStatus status = get_status_with_control_plane(database, context);
   add_health_metrics(metrics, status);
+  metrics.add_gauge("keel_cluster_feature_level", "Raised by `keel cluster upgrade`.",
+                    status.feature_level);
   metrics.add_gauge("keel_cluster_maintained_stripes",
                     "Degraded stripes that lack only a member in maintenance.",
                     count_maintained_stripes(context));

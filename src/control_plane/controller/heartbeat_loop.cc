@@ -14,7 +14,8 @@ constexpr Duration kHeartbeatInterval = 1s;
 
 ControllerHeartbeat build_heartbeat(Database& database, AuditLog& audit_log) {
   const auto keys = database.get_cluster_keys_file().get_stored_keys();
-  ControllerHeartbeat heartbeat{security::format_hex(keys->get_newest_id())};
+  ControllerHeartbeat heartbeat{.newest_key_id = security::format_hex(keys->get_newest_id()),
+                                .release = get_release()};
   database.read_recent_state([&](const Context& context) {
     for (const security::ClusterKeyId id : list_missing_key_ids(context.state, *keys)) {
       heartbeat.problems.push_back(

@@ -1,2 +1,1 @@
 keel_add_library(metrics keel_api keel_config keel_http keel_logging keel_reactor PkgConfig::prometheus)
-target_compile_definitions(keel_metrics PRIVATE KEEL_VERSION="${PROJECT_VERSION}")

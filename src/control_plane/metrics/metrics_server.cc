@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "common/logging/log.h"
+#include "common/model/release.h"
 #include "common/reactor/socket_setup.h"
 #include "control_plane/api/access.h"
 #include "control_plane/http/pooled_server.h"
@@ -17,7 +18,7 @@ constexpr std::size_t kThreadCountMax = 2;
 constexpr std::size_t kConnectionCountMax = 64;
 
 void add_process_metrics(MetricSet& metrics, std::time_t start_time) {
-  metrics.add_gauge("keel_build_info", "Always 1.", 1, {{"version", KEEL_VERSION}});
+  metrics.add_gauge("keel_build_info", "Always 1.", 1, {{"version", get_release().version}});
   metrics.add_gauge("process_start_time_seconds", "Unix time at which the daemon started.",
                     start_time);
   metrics.add_counter("process_cpu_seconds_total", "User and system time, including polling.",

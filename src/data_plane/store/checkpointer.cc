@@ -205,7 +205,8 @@ Task Checkpointer::write_checkpoint(CheckpointMode mode) {
     co_await store_.runner.wait();
   }
   co_await advance_log(position);
-  store_.superblock.version = kFormatVersion;
+  store_.superblock.version =
+      std::max(store_.superblock.version, get_format_version(store_.feature_level));
   store_.superblock.root = store_.root_chain.head;
   co_await write_superblock(store_);
   store_.log_writer.truncate(store_.superblock);

@@ -61,6 +61,7 @@ struct Components {
   Directory directory{member_context};
   BacklogSet backlogs;
 
+  FeatureLevel feature_level = kFirstFeatureLevel;
   StoreState state;
   ScrubPosition scrub_position;
   std::vector<CorruptRange> corrupt_ranges;

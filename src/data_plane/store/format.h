@@ -10,7 +10,7 @@
 
 namespace keel::store {
 
-inline constexpr std::uint32_t kFormatVersion = 3;
+inline constexpr std::uint32_t kFormatVersion = 3;  // That of kFirstFeatureLevel.
 // The versions differ only in the root chain, so a store's next checkpoint raises its version.
 inline constexpr std::uint32_t kFormatVersionMin = 1;
 inline constexpr std::uint64_t kSuperblockMagic = 0x524f'5453'4c45'454b;  // "KEELSTOR"

@@ -100,10 +100,11 @@ Task recover_or_format(Components& store, StoreOptions options) {
   } else if (contents == DeviceContents::kDamagedStore) {
     throw make_damage("both superblocks fail their checksum");
   } else {
-    throw Failure(StoreStatus::kUnsupported,
-                  fmt::format("the store has format version {}, but this program supports "
-                              "versions {} to {}; run the release that wrote it",
-                              store.superblock.version, kFormatVersionMin, kFormatVersion));
+    throw Failure(
+        StoreStatus::kUnsupported,
+        fmt::format("the store has format version {}, but this program supports "
+                    "versions {} to {}; run the release that wrote it",
+                    store.superblock.version, kFormatVersionMin, get_format_version_max()));
   }
   if (!store.is_superblock_deferred) co_await write_superblock(store);
   store.log_writer.open(store.superblock);

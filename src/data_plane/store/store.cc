@@ -59,6 +59,7 @@ class DeviceStore final : public Store {
   std::uint64_t get_corrupt_page_count() const override {
     return store_.cache.get_corrupt_page_count() + verifier_.get_corrupt_page_count();
   }
+  void set_feature_level(FeatureLevel level) override { store_.feature_level = level; }
   bool has_failing_device() const override { return store_.io_queue.has_failing_device(); }
   std::vector<LostRange> take_lost_ranges() override {
     return std::exchange(store_.member_context.lost_ranges, {});

@@ -7,6 +7,7 @@
 
 #include "common/base/buffer_pool.h"
 #include "common/io/device.h"
+#include "common/model/release.h"
 #include "data_plane/store/member_store.h"
 
 namespace keel::store {
@@ -144,6 +145,9 @@ class Store : public io::Poller {
  public:
   virtual StoreStatus get_status() const = 0;
   virtual std::string get_error() const = 0;
+
+  // The next checkpoint takes the format of the cluster's level, unless the store has a later one.
+  virtual void set_feature_level(FeatureLevel level) = 0;
 
   virtual StoreId get_store_id() const = 0;
   virtual StoreUsage get_usage() const = 0;

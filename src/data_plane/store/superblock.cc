@@ -25,7 +25,8 @@ DeviceContents select_superblock(Components& store, const Buffer& blocks) {
   for (Address address = 0; address < kSuperblockCount; ++address) {
     const std::optional<Superblock> copy = decode_superblock(blocks.get_block(address));
     if (!copy) continue;
-    const bool is_supported = copy->version >= kFormatVersionMin && copy->version <= kFormatVersion;
+    const bool is_supported =
+        copy->version >= kFormatVersionMin && copy->version <= get_format_version_max();
     if (!is_found || !is_supported || copy->update_count >= store.superblock.update_count) {
       store.superblock = *copy;
       store.stale_superblock_address = address ^ 1;

@@ -6,6 +6,13 @@ namespace keel::store {
 
 enum class DeviceContents : std::uint8_t { kBlank, kStore, kDamagedStore, kUnsupportedStore };
 
+inline std::uint32_t get_format_version(FeatureLevel level) {
+  return kFormatVersion + level - kFirstFeatureLevel;
+}
+inline std::uint32_t get_format_version_max() {
+  return get_format_version(get_release().highest_level);
+}
+
 // Sets `contents`. For kStore and kUnsupportedStore, also sets store.superblock.
 Task read_superblock(Components& store, DeviceContents& contents);
 

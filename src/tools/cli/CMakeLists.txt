@@ -1,3 +1,2 @@
 keel_add_library(cli keel_agent keel_bench keel_controller keel_dev keel_node CLI11::CLI11
                  PkgConfig::systemd)
-target_compile_definitions(keel_cli PRIVATE KEEL_VERSION="${PROJECT_VERSION}")

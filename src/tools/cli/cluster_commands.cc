@@ -28,6 +28,35 @@ void add_restore_rows(const api::RestoreStatus& restore, std::vector<Row>& rows)
   }
 }
 
+void add_release_rows(const api::ClusterStatus& status, std::vector<Row>& rows) {
+  FeatureLevel common_level = status.releases.empty() ? 0 : UINT16_MAX;
+  for (const api::ReleaseCount& count : status.releases) {
+    common_level = std::min(common_level, count.release.highest_level);
+    rows.push_back({"Version:", fmt::format("{} ({} controllers, {} nodes, {} holders)",
+                                            count.release.version, count.controller_count,
+                                            count.node_count, format_count(count.holder_count))});
+  }
+  std::string level = fmt::format("level {}", status.feature_level);
+  if (common_level > status.feature_level)
+    level += fmt::format("; `keel cluster upgrade` can raise it to {}", common_level);
+  rows.push_back({"Features:", level});
+}
+
+void add_upgrade_command(CLI::App& group) {
+  const auto request = std::make_shared<api::UpgradeRequest>();
+  CLI::App& command = add_command(
+      group, "upgrade", "Raise the feature level, after which earlier releases are refused",
+      [request](Format format) {
+        const api::UpgradeResult result = connect_to_controllers().upgrade_cluster(*request);
+        if (format == Format::kJson) return print_control_json(result);
+        fmt::print("The cluster has feature level {}.\n", result.feature_level);
+      });
+  add_integer_option(command, "--level", request->feature_level, kFirstFeatureLevel, UINT16_MAX,
+                     "The level; by default the highest that any daemon supports");
+  command.add_flag("--ignore-down", request->ignores_down_daemons,
+                   "Do not wait for nodes and controllers that are down");
+}
+
 void wait_until_healthy(Duration timeout, Format format) {
   const api::ClusterStatus status = wait_for_healthy_status(timeout);
   print_cluster_status(status, format);
@@ -99,6 +128,7 @@ void print_cluster_status(const api::ClusterStatus& status, Format format) {
                                  "reservable can be served at once",
                                  format_count(status.capacity_iops - status.overcommitted_iops))});
   }
+  add_release_rows(status, rows);
   add_restore_rows(status.restore, rows);
   for (const std::string& problem : status.problems) rows.push_back({"Problem:", problem});
   print_table(rows);
@@ -107,6 +137,7 @@ void print_cluster_status(const api::ClusterStatus& status, Format format) {
 void add_cluster_commands(CLI::App& app) {
   CLI::App& group = add_group(app, "cluster", "Inspect and tune the cluster");
   add_recovery_command(group);
+  add_upgrade_command(group);
   add_restore_commands(group);
   const auto timeout = std::make_shared<std::optional<Duration>>();
   CLI::App& command =

@@ -8,6 +8,7 @@
 #include <cstdio>
 #include <iostream>
 
+#include "common/model/release.h"
 #include "tools/bench/bench_command.h"
 #include "tools/cli/arguments.h"
 #include "tools/cli/output.h"
@@ -32,7 +33,7 @@ void configure_process() {
 }
 
 void add_commands(CLI::App& app) {
-  app.set_version_flag("--version", "keel " KEEL_VERSION);
+  app.set_version_flag("--version", "keel " + get_release().version);
   app.require_subcommand(1);
   app.footer("KEEL_CONFIG names the client configuration (default: /etc/keel/client.toml).");
   add_volume_commands(app);

@@ -6,6 +6,7 @@
 #include <type_traits>
 
 #include "common/logging/log.h"
+#include "common/model/release.h"
 #include "common/reactor/heap.h"
 #include "control_plane/controller/controller_daemon.h"
 #include "control_plane/controller/server/authenticator.h"
@@ -69,7 +70,8 @@ void add_run_command(CLI::App& group, Config (*load_config)(const std::filesyste
     }
     if (arguments->is_check_only) return;
     const sigset_t signals = block_stop_signals();
-    logging::log_info("starting", {{"role", role}, {"version", KEEL_VERSION}, {"pid", getpid()}});
+    logging::log_info("starting",
+                      {{"role", role}, {"version", get_release().version}, {"pid", getpid()}});
     if constexpr (std::is_same_v<Daemon, node::NodeDaemon>) {
       node::defer_address_space_teardown();
     }

@@ -1,4 +1,5 @@
 #include "tools/cli/man_pages.h"
+#include "common/model/release.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
@@ -36,7 +37,8 @@ std::string get_page_name(const CommandDescription& command) {
 std::string format_header(const CommandDescription& command) {
   const std::string name = get_page_name(command);
   return fmt::format(".TH {} 1 \"\" \"Keel {}\"\n.nh\n.ad l\n.SH NAME\n{} \\- {}\n",
-                     absl::AsciiStrToUpper(name), KEEL_VERSION, name, escape_text(command.summary));
+                     absl::AsciiStrToUpper(name), get_release().version, name,
+                     escape_text(command.summary));
 }
 
 std::string format_usage(const OptionDescription& option) {

@@ -53,12 +53,13 @@ Row format_node(const NodeInfo& node) {
           format_count(total.witness_count),
           fmt::format("{} of {}", format_count(total.booked_iops),
                       format_count(total.heartbeat.capacity_iops)),
-          format_space(total.heartbeat)};
+          format_space(total.heartbeat),
+          node.release.version};
 }
 
 void print_node_table(const std::vector<NodeInfo>& nodes) {
-  std::vector<Row> rows{
-      {"NAME", "DOMAIN", "STATE", "SHARDS", "REPLICAS", "WITNESSES", "BOOKED IOPS", "USED SPACE"}};
+  std::vector<Row> rows{{"NAME", "DOMAIN", "STATE", "SHARDS", "REPLICAS", "WITNESSES",
+                         "BOOKED IOPS", "USED SPACE", "VERSION"}};
   std::ranges::transform(nodes, std::back_inserter(rows), format_node);
   print_table(rows);
 }

@@ -33,6 +33,7 @@ class ObservedStore final : public store::Store {
   void verify_checkpoint_page() override { store_->verify_checkpoint_page(); }
   std::uint64_t get_map_miss_count() const override { return store_->get_map_miss_count(); }
   std::uint64_t get_corrupt_page_count() const override { return store_->get_corrupt_page_count(); }
+  void set_feature_level(FeatureLevel level) override { store_->set_feature_level(level); }
   bool has_failing_device() const override { return store_->has_failing_device(); }
   std::vector<store::LostRange> take_lost_ranges() override { return store_->take_lost_ranges(); }
   store::ScrubPosition get_scrub_position() const override { return store_->get_scrub_position(); }

@@ -127,6 +127,9 @@ std::pair<Records, RestoreRecord> prepare_records(const ControllerConfig& config
                                                   const RestoreOptions& options,
                                                   std::vector<std::string>& warnings) {
   const auto cluster_keys = security::ClusterKeys::load_file(config.cluster_keys_file);
+  if (const auto level = backup.records.find(std::string{kFeatureLevelKey});
+      level != backup.records.end())
+    decode_record(level->first, level->second);
   Records decoded;
   std::vector<std::string> controller_names;
   for (const auto& [key, value] : backup.records) {

@@ -6,10 +6,16 @@
 
 #include "keel/status.h"
 
+namespace keel {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Release, version, lowest_level, highest_level)
+
+}  // namespace keel
+
 namespace keel::controller {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ControllerHeartbeat, newest_key_id, problems,
-                                                loss_evidence)
+                                                loss_evidence, release)
 
 std::string encode_heartbeat(const ControllerHeartbeat& heartbeat) {
   return nlohmann::json(heartbeat).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);

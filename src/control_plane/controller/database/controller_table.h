@@ -18,6 +18,7 @@ struct ControllerHeartbeat {
   std::string newest_key_id;
   std::vector<std::string> problems;
   std::string loss_evidence{};  // See LossDetector.
+  Release release{};
 
   bool operator==(const ControllerHeartbeat&) const = default;
 };

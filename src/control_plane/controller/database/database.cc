@@ -75,6 +75,9 @@ std::filesystem::path select_audit_log_path(const ControllerConfig& config) {
 }  // namespace
 
 RestoreRecord read_restore_record(EtcdClient& etcd, const std::string& etcd_prefix) {
+  for (const EtcdEntry& entry :
+       etcd.read_range(etcd_prefix + std::string{kFeatureLevelKey}).entries)
+    decode_record(kFeatureLevelKey, entry.value);
   const EtcdRange range = etcd.read_range(etcd_prefix + std::string{kRestoreKey});
   if (range.entries.empty()) return {};
   return std::get<RestoreRecord>(decode_record(kRestoreKey, range.entries.front().value));

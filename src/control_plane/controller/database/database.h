@@ -24,6 +24,7 @@ namespace keel::controller {
 inline constexpr char kHeadKey[] = "head";
 
 // Returns a finished restore with a base_revision of zero if the database was never restored.
+// Throws Error if this release does not support the feature level.
 RestoreRecord read_restore_record(EtcdClient& etcd, const std::string& etcd_prefix);
 
 // The cluster's records in etcd, and a ClusterState that follows them through a watch. Thread-safe.

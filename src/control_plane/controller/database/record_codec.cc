@@ -30,10 +30,12 @@ KEEL_JSON_FIELDS(controller::StandbyRecord, holder, attach_epoch, is_source, las
 KEEL_JSON_FIELDS(controller::StandbyClaim, standby, peer_attach_epoch, grants_revision);
 KEEL_JSON_FIELDS(controller::ReplayRecord, membership_epoch, effect_revision, detached_epochs,
                  standby_claim);
+KEEL_JSON_FIELDS(controller::HolderRelease, holder, release);
 KEEL_JSON_FIELDS(controller::LeaseRecord, epoch, holder_kind, holder, is_takeover, attach_epoch,
                  attach_request_ids, report_number, confirmed_revision, is_report_requested,
                  unconfirmed_update_revision, epoch_floor, claimed_snapshot_id,
-                 has_attachment_ended, standby, former_holder, restored_standby, replay);
+                 has_attachment_ended, standby, former_holder, restored_standby, replay,
+                 holder_releases);
 KEEL_JSON_FIELDS(controller::AttachmentIo, attach_epoch, totals);
 KEEL_JSON_FIELDS(controller::IoAccount, totals, attachments, dropped_epoch);
 KEEL_JSON_FIELDS(controller::DeletedAccount, volume_id, attachments, dropped_epoch);
@@ -49,7 +51,7 @@ KEEL_JSON_FIELDS(controller::StoreRecord, heartbeat, grant_revision, is_inventor
                  first_generation, is_returning, is_draining, is_superseded, restored_generation);
 KEEL_JSON_FIELDS(controller::NodeRecord, name, failure_domain, state, instance_id, heartbeat_number,
                  start_revision, stores, former_stores, offline_shards, expected_store_count,
-                 effect_revision, unreported_draining_store_ids, unreported_stores);
+                 effect_revision, unreported_draining_store_ids, unreported_stores, release);
 KEEL_JSON_FIELDS(controller::SpaceRelease, store_id, bytes, revision);
 KEEL_JSON_FIELDS(controller::DeletionsRecord, create_request_ids, releases);
 KEEL_JSON_FIELDS(controller::TombstoneRecord, command_id, attempt_number);
@@ -63,6 +65,7 @@ KEEL_JSON_FIELDS(controller::RestoreRecord, base_revision, phase, backup_revisio
                  added_store_ids, are_claims_closed);
 KEEL_JSON_FIELDS(controller::OrphanRecord, store_id, entry);
 KEEL_JSON_FIELDS(controller::IdentityRecord, database_id);
+KEEL_JSON_FIELDS(controller::FeatureLevelRecord, level);
 KEEL_JSON_FIELDS(controller::LeaderRecord, name);
 KEEL_JSON_FIELDS(controller::AdmissionRecord, recovery, claim_id);
 
@@ -74,8 +77,8 @@ namespace {
 using api::JsonArena;
 using api::Layout;
 
-// A record is CBOR, with its fields stored by position. A release that adds fields appends them and
-// raises the version. They have their defaults in a record of an earlier version.
+// A record is CBOR, with its fields stored by position. The fields that a record lacks have their
+// defaults. Feature levels have replaced further versions: see docs/design/upgrades.md.
 constexpr std::uint32_t kFormatVersion = 4;
 
 void require(bool condition, std::string_view reason) {
@@ -152,6 +155,11 @@ Record decode_value(std::string_view key, const std::string& value) {
   if (key.starts_with(kLoggedVolumeKeyPrefix)) return decode_envelope<LoggedVolumeRecord>(value);
   if (key == kRestoreKey) return decode_envelope<RestoreRecord>(value);
   if (key == kIdentityKey) return decode_envelope<IdentityRecord>(value);
+  if (key == kFeatureLevelKey) {
+    const auto record = decode_envelope<FeatureLevelRecord>(value);
+    api::check_release("this controller", get_release(), record.level);
+    return record;
+  }
   if (key == kLeaderKey) return decode_envelope<LeaderRecord>(value);
   if (key == kAdmissionKey) return decode_envelope<AdmissionRecord>(value);
   return std::monostate{};  // A key that this version has no use for.

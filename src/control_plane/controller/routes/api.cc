@@ -78,6 +78,7 @@ std::vector<Route> Api::get_routes() {
       {kPost, kRemovePath, std::bind_front(&Api::change_node_state, this, kRemoved)},
       {kGet, kRecoveryPath, bind_reader(get_recovery_settings)},
       {kPost, kRecoveryPath, std::bind_front(&Api::update_recovery_settings, this)},
+      {kPost, kUpgradePath, std::bind_front(&Api::upgrade_cluster, this)},
       {kGet, kStatusPath,
        bind_reader(std::bind_front(get_status_with_control_plane, std::ref(database_))),
        kListingCost / 4, admins_and_hosts},
@@ -310,6 +311,16 @@ std::string Api::update_recovery_settings(const ApiRequest& request) {
   return execute_request(
       request, [&](const Context& context) { return plan_recovery_update(context, update); },
       get_recovery_settings);
+}
+
+std::string Api::upgrade_cluster(const ApiRequest& request) {
+  const auto upgrade = decode_json<api::UpgradeRequest>(request.body);
+  return execute_request(
+      request,
+      [&](const Context& context) {
+        return plan_upgrade(context.state, list_daemons(database_, context), upgrade);
+      },
+      [](const Context& context) { return api::UpgradeResult{context.state.get_feature_level()}; });
 }
 
 std::string Api::record_heartbeat(const ApiRequest& request) {

@@ -43,6 +43,7 @@ class Api : RequestExecutor {
   std::string show_volume_activity(const ApiRequest& request);
   std::string show_cluster_activity(const ApiRequest& request);
   std::string update_recovery_settings(const ApiRequest& request);
+  std::string upgrade_cluster(const ApiRequest& request);
   std::string record_heartbeat(const ApiRequest& request);
   std::string exchange_heartbeat(const ApiRequest& request, api::Heartbeat& heartbeat);
   std::string audit_usage(const ApiRequest& request);

@@ -223,6 +223,8 @@ void describe_ended_lease(const Context& context, const VolumeRecord& volume,
 Transaction plan_attach(const Context& context, const api::AttachRequest& request) {
   api::validate_new_name("holder", request.holder);
   api::check_protocol_version(request.holder, request.protocol_version.value());
+  api::check_release(fmt::format("holder \"{}\"", request.holder), request.release.value(),
+                     context.state.get_feature_level());
   api::validate_name("request_id", request.request_id.value_or(""));
   if (request.expected_lease_epoch) check_volume_history(context.state);
   VolumeRecord volume = get_attachment_record(context, request);
@@ -246,6 +248,9 @@ Transaction plan_attach(const Context& context, const api::AttachRequest& reques
   }
   record_initial_generations(context.state, volume);
   start_attachment(volume, request);
+  lease.holder_releases = lease.list_holder_releases();
+  for (HolderRelease& entry : lease.holder_releases)
+    if (entry.holder == request.holder) entry.release = *request.release;
   // A controller that cannot build the lease must not fence the current holder.
   context.cluster_keys->unwrap_key(volume.volume_key);
   append_request_id(request_ids, *request.request_id);

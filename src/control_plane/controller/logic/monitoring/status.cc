@@ -296,7 +296,8 @@ api::NodeInfo describe_node(const Context& context, const NodeEntry& node) {
                      .is_up = context.is_up(node),
                      .instance_id = record.instance_id,
                      .member_count = count_node_members(context.state, record),
-                     .offline_shards = record.offline_shards};
+                     .offline_shards = record.offline_shards,
+                     .release = record.release};
   if (record.state == NodeState::kMaintenance)
     info.dependent_stripe_count = count_dependent_stripes(context, node);
   for (const StoreRecord& store_record : record.stores) {

@@ -373,7 +373,8 @@ api::StoreDirective build_directive(const Context& context, const StoreHeartbeat
   api::StoreDirective directive{
       .store_id = store.store_id,
       .recovery_budget = get_recovery_budget(context, store.capacity_iops),
-      .may_start_serving = false};
+      .may_start_serving = false,
+      .feature_level = state.get_feature_level()};
   const StoreEntry* entry = state.find_store(store.store_id);
   if (entry == nullptr) return directive;
   if (is_recorded && entry->is_current && !is_rolled_back(state, store)) {
@@ -465,6 +466,8 @@ void check_drain(const ClusterState& state, const NodeRecord& node) {
 Transaction plan_heartbeat(const Context& context, const Heartbeat& heartbeat) {
   const ClusterState& state = context.state;
   validate_heartbeat(heartbeat);
+  api::check_release(fmt::format("node \"{}\"", heartbeat.node_name), heartbeat.release.value(),
+                     state.get_feature_level());
   check_store_ownership(context, heartbeat);
   if (is_recorded(state, heartbeat)) return plan_repeated_heartbeat(state, heartbeat);
   if (Transaction writes = plan_recorded_generations(context, heartbeat); !writes.empty())
@@ -479,7 +482,8 @@ Transaction plan_heartbeat(const Context& context, const Heartbeat& heartbeat) {
                     .heartbeat_number = heartbeat.heartbeat_number,
                     .stores = build_store_records(state, heartbeat),
                     .effect_revision = heartbeat.effect_revision,
-                    .unreported_stores = list_unreported_stores(context, heartbeat)};
+                    .unreported_stores = list_unreported_stores(context, heartbeat),
+                    .release = *heartbeat.release};
 
   Transaction transaction;
   if (const NodeEntry* node = state.find_node(record.name)) {

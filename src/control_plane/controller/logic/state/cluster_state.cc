@@ -383,6 +383,8 @@ void ClusterState::apply_record(const std::string& key, Revision revision, const
     // During a restore, the member has been adopted instead.
     if (!is_restoring())
       store.released_space.record_release(erased.entry.allocated_bytes, revision);
+  } else if (const auto* feature_level = std::get_if<FeatureLevelRecord>(&record)) {
+    feature_level_ = feature_level->level;
   } else if (const auto* leader = std::get_if<LeaderRecord>(&record)) {
     leader_ = *leader;
   } else if (const auto* admission = std::get_if<AdmissionRecord>(&record)) {
@@ -625,6 +627,8 @@ void ClusterState::index_volume(const VolumeRecord& volume, bool is_added) {
   if (volume.origin) adjust_index(clone_ids_, volume.origin->volume_id, volume.volume_id, is_added);
   if (volume.lease.holder_kind != HolderKind::kNone)
     adjust_index(held_volume_ids_, volume.lease.holder, volume.volume_id, is_added);
+  for (const HolderRelease& release : volume.lease.list_holder_releases())
+    adjust_count(holder_releases_, release, 1, is_added);
   if (volume.lease.is_report_requested) index_queried_volume(volume, is_added);
   if (!is_added) {
     snapshotting_volume_ids_.erase(volume.volume_id);

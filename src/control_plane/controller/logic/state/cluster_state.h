@@ -175,6 +175,10 @@ class ClusterState {
   // The volumes that have such a member.
   const std::set<VolumeId>& get_unconfirmed_volume_ids() const { return unconfirmed_volume_ids_; }
   const std::set<VolumeId>& get_held_volume_ids(const std::string& holder) const;
+  // The number of attachments of each. No count is zero.
+  const std::map<HolderRelease, std::uint64_t>& get_holder_releases() const {
+    return holder_releases_;
+  }
   const VolumeTotals& get_volume_totals() const { return volume_totals_; }
 
   const SnapshotMap& get_snapshots(VolumeId volume_id) const;
@@ -252,6 +256,7 @@ class ClusterState {
     return logged_volumes_;
   }
 
+  FeatureLevel get_feature_level() const { return feature_level_; }
   const std::optional<LeaderRecord>& get_leader() const { return leader_; }
   const TombstoneRecord* find_tombstone(const std::string& key) const;
   const AdmissionRecord& get_admission() const { return admission_; }
@@ -287,6 +292,7 @@ class ClusterState {
   absl::flat_hash_map<VolumeId, TimePoint> repair_start_times_;  // Of unsettled volumes.
   std::set<VolumeId> unconfirmed_volume_ids_;
   absl::flat_hash_map<std::string, std::set<VolumeId>> held_volume_ids_;  // By holder.
+  std::map<HolderRelease, std::uint64_t> holder_releases_;
   VolumeTotals volume_totals_;
   absl::node_hash_map<VolumeId, SnapshotMap> snapshots_;
   std::set<VolumeId> snapshotting_volume_ids_;
@@ -311,6 +317,7 @@ class ClusterState {
   std::set<VolumeId> unverified_volume_ids_;
   OrphanTable orphans_;
   std::map<std::string, LoggedVolumeRecord> logged_volumes_;
+  FeatureLevel feature_level_ = kFirstFeatureLevel;
   std::optional<LeaderRecord> leader_;
   AdmissionRecord admission_;
   absl::flat_hash_map<std::string, TombstoneRecord> tombstones_;  // By key.

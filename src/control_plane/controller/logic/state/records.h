@@ -180,6 +180,13 @@ struct ReplayRecord {
   std::optional<StandbyClaim> standby_claim{};
 };
 
+struct HolderRelease {
+  std::string holder;
+  Release release;
+
+  auto operator<=>(const HolderRelease&) const = default;
+};
+
 struct LeaseRecord {
   LeaseEpoch epoch{};
   HolderKind holder_kind = HolderKind::kNone;
@@ -210,12 +217,26 @@ struct LeaseRecord {
   // only once it has shown that it is in standby, and so has no write in flight.
   std::optional<wire::StandbyInfo> restored_standby{};
   std::optional<ReplayRecord> replay{};
+  // Those of the last attach and of the other attachment at that time. They may have ended since.
+  std::vector<HolderRelease> holder_releases{};
 
   bool is_handover_requested() const { return standby && standby->has_requests; }
   // Returns the holder of the active attachment, or an empty string if there is none.
   std::string_view get_attachment_holder() const {
     if (holder_kind == HolderKind::kClient) return holder;
     return has_attachment_ended ? std::string_view{} : former_holder;
+  }
+  // Returns the releases of the active attachment and of the standby, if any.
+  std::vector<HolderRelease> list_holder_releases() const {
+    std::vector<HolderRelease> releases;
+    for (const std::string_view name :
+         {get_attachment_holder(), standby ? standby->holder : std::string_view{}}) {
+      if (name.empty()) continue;
+      const auto entry = std::ranges::find(holder_releases, name, &HolderRelease::holder);
+      releases.push_back(entry == holder_releases.end() ? HolderRelease{std::string{name}}
+                                                        : *entry);
+    }
+    return releases;
   }
   // Returns whether a previous holder may still be served, and no client's lease will fence it.
   bool needs_fencing() const { return is_takeover && holder_kind != HolderKind::kClient; }
@@ -417,6 +438,12 @@ struct NodeRecord {
   std::vector<StoreId> unreported_draining_store_ids{};
   // Stores of any node that a lost database had, according to this node, and that this one lacks.
   std::vector<api::StoreGeneration> unreported_stores{};
+  Release release{};  // That of its last heartbeat.
+};
+
+// A cluster without this record has kFirstFeatureLevel.
+struct FeatureLevelRecord {
+  FeatureLevel level = kFirstFeatureLevel;
 };
 
 struct LeaderRecord {
@@ -567,10 +594,11 @@ struct OrphanRecord {
 };
 
 // std::monostate deletes the key.
-using Record = std::variant<std::monostate, VolumeRecord, SnapshotRecord, NodeRecord, LeaderRecord,
-                            AdmissionRecord, DeletionsRecord, TenantRecord, TokenRecord,
-                            ClusterKeyRecord, RestoreRecord, OrphanRecord, DeletedIoRecord,
-                            LoggedVolumeRecord, IdentityRecord, TombstoneRecord>;
+using Record =
+    std::variant<std::monostate, VolumeRecord, SnapshotRecord, NodeRecord, LeaderRecord,
+                 AdmissionRecord, DeletionsRecord, TenantRecord, TokenRecord, ClusterKeyRecord,
+                 RestoreRecord, OrphanRecord, DeletedIoRecord, LoggedVolumeRecord, IdentityRecord,
+                 FeatureLevelRecord, TombstoneRecord>;
 
 inline constexpr std::string_view kVolumeKeyPrefix = "volumes/";
 inline constexpr std::string_view kSnapshotKeyPrefix = "snapshots/";
@@ -585,6 +613,7 @@ inline constexpr std::string_view kOrphanKeyPrefix = "orphans/";
 inline constexpr std::string_view kLoggedVolumeKeyPrefix = "logged-volumes/";
 inline constexpr std::string_view kRestoreKey = "restore";
 inline constexpr std::string_view kIdentityKey = "identity";
+inline constexpr std::string_view kFeatureLevelKey = "feature-level";
 inline constexpr std::string_view kLeaderKey = "leader";
 inline constexpr std::string_view kAdmissionKey = "admission";
 
