@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/logging/log.h"
+#include "common/model/release.h"
 #include "data_plane/wire/messages.h"
 #include "keel/status.h"
 
@@ -17,13 +18,16 @@ void check_protocol_version(std::string_view peer, std::uint64_t protocol_versio
                   peer, protocol_version, wire::kProtocolVersion));
 }
 
-void log_version_mismatch(const Endpoint& shard, std::uint64_t protocol_version) {
+void log_version_mismatch(const Endpoint& shard, const rpc::Offer& offer) {
   logging::log_error(
-      "a shard has an unknown wire protocol version, and counts as down; run the same release of "
-      "Keel on both",
+      "a shard shares no wire protocol version or feature level with this program, and counts as "
+      "down; run the same release of Keel on both",
       {{"endpoint", to_string(shard)},
-       {"protocol_version", protocol_version},
-       {"supported_version", wire::kProtocolVersion}});
+       {"protocol_version", offer.versions.highest},
+       {"supported_version", wire::kProtocolVersion},
+       {"feature_levels", fmt::format("{}-{}", offer.levels.lowest, offer.levels.highest)},
+       {"supported_levels",
+        fmt::format("{}-{}", get_release().lowest_level, get_release().highest_level)}});
 }
 
 }  // namespace keel::api

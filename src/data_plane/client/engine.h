@@ -8,6 +8,7 @@
 #include "common/io/poller.h"
 #include "common/model/volume_activity.h"
 #include "data_plane/qos/core_scheduler.h"
+#include "data_plane/rpc/packet.h"
 #include "data_plane/rpc/statistics.h"
 #include "data_plane/wire/frame.h"
 #include "data_plane/wire/lease.h"
@@ -25,8 +26,9 @@ struct EngineOptions {
   // sooner, and is off because the client spins for as long as the shard is down. Set it only to
   // test shards against a reconnect storm. See journal/reconnect-storm.md.
   bool skips_backoff = false;
-  // Called from Engine::poll for a shard with another version, but not for the reconnections to it.
-  void (*on_version_mismatch)(const Endpoint& shard, std::uint64_t protocol_version) = nullptr;
+  // Called from Engine::poll for a shard without a common version and feature level, but not for
+  // the reconnections to it.
+  void (*on_version_mismatch)(const Endpoint& shard, const rpc::Offer& offer) = nullptr;
   // Sees each request to a shard before it is sent. `keel bench` counts and falsifies them with it.
   std::function<void(wire::FrameHeader&)> edit_request;
 };

@@ -35,7 +35,7 @@ class PollingShard final : public Shard {
                BufferPool& buffer_pool, const ShardOptions& options)
       : context_(network, store, buffer_pool, options),
         server_(std::in_place, context_.core, buffer_pool, std::move(listener),
-                rpc::Server::Options{},
+                rpc::Server::Options{.offer = transport::make_offer()},
                 [this](rpc::ServerConnection& connection) {
                   return std::make_unique<ClientConnection>(context_, router_, connection);
                 }),

@@ -14,7 +14,7 @@ class ConnectionPool {
     Duration ping_timeout{};
     // See client::EngineOptions for the rest.
     bool skips_backoff = false;
-    void (*on_version_mismatch)(const Endpoint& shard, std::uint64_t protocol_version) = nullptr;
+    void (*on_version_mismatch)(const Endpoint& shard, const rpc::Offer& offer) = nullptr;
     std::function<void(wire::FrameHeader&)> edit_request;
   };
 
@@ -24,7 +24,7 @@ class ConnectionPool {
         timers_(scheduler.get_timers()),
         options_(options),
         random_(options.random_seed),
-        client_(scheduler, buffers, network, {.random_seed = options.random_seed}) {}
+        client_(scheduler, buffers, network, {options.random_seed, make_offer()}) {}
 
   ShardConnection& get_connection(const Endpoint& endpoint) {
     return connections_.try_emplace(endpoint, *this, endpoint).first->second;
@@ -39,9 +39,8 @@ class ConnectionPool {
     timers_.schedule(timer, timers_.get_time() + delay);
   }
 
-  void report_version_mismatch(const Endpoint& shard, std::uint64_t protocol_version) const {
-    if (options_.on_version_mismatch != nullptr)
-      options_.on_version_mismatch(shard, protocol_version);
+  void report_version_mismatch(const Endpoint& shard, const rpc::Offer& offer) const {
+    if (options_.on_version_mismatch != nullptr) options_.on_version_mismatch(shard, offer);
   }
 
   void edit_request(wire::FrameHeader& header) const {

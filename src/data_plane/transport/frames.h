@@ -3,15 +3,23 @@
 #include <boost/container/static_vector.hpp>
 #include <optional>
 
+#include "common/model/release.h"
 #include "data_plane/qos/arrival_curve.h"
 #include "data_plane/rpc/message.h"
-#include "data_plane/wire/frame.h"
+#include "data_plane/rpc/packet.h"
+#include "data_plane/wire/messages.h"
 
 // A frame is one rpc message, whose head is the frame's header and body.
 
 namespace keel::transport {
 
 inline constexpr Duration kSlackMax = 4ms;
+
+// Returns what this program offers in a handshake, as a client and as a shard.
+inline rpc::Offer make_offer() {
+  static_assert(rpc::kProtocolVersion == wire::kProtocolVersion);
+  return {.levels = {get_release().lowest_level, get_release().highest_level}};
+}
 
 // Takes the header of a request.
 inline rpc::Urgency get_urgency(const wire::FrameHeader& header) {

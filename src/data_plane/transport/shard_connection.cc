@@ -115,8 +115,7 @@ void ShardConnection::on_health_change() {
 
 void ShardConnection::on_incompatible_server(const rpc::Offer& offer) {
   is_unreachable_ = true;
-  if (!std::exchange(has_reported_version_, true))
-    pool_.report_version_mismatch(endpoint_, offer.versions.highest);
+  if (!std::exchange(has_reported_version_, true)) pool_.report_version_mismatch(endpoint_, offer);
   notify_channels(true);
 }
 

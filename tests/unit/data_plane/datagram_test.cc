@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -39,10 +41,18 @@ class DatagramTest : public testing::Test {
 
 TEST_F(DatagramTest, LoneRequestAndItsReplyAreOneDatagramEach) {
   cluster_.network.set_options({.latency = {.outlier_probability = 0}});
-  const std::uint64_t initial_count = cluster_.network.get_datagram_count();
+  cluster_.loop.run_for(4s);  // The search for the MTU repeats probes that others have overtaken.
+  std::map<rpc::PacketType, int> counts;
+  cluster_.network.set_packet_filter([&](const simulation::Packet& packet) {
+    ++counts[static_cast<rpc::PacketType>(packet.bytes.front())];
+    return true;
+  });
   run_rounds();
+  cluster_.network.set_packet_filter({});
   // A round has two copies of a write, one read and its epoch check.
-  EXPECT_NEAR(cluster_.network.get_datagram_count() - initial_count, 8 * kRoundCount, 60);
+  EXPECT_NEAR(counts[rpc::PacketType::kData], 8 * kRoundCount, 60);
+  // The devices delay one request in 50 by up to 2 ms, and each suspicion probes three members.
+  EXPECT_LT(counts[rpc::PacketType::kProbe], 4 * kRoundCount / 10);
 }
 
 TEST_F(DatagramTest, LossReorderingAndReplayKeepTheWriteOrderAndCauseNoFailover) {
@@ -51,7 +61,7 @@ TEST_F(DatagramTest, LossReorderingAndReplayKeepTheWriteOrderAndCauseNoFailover)
   run_rounds(/*write_count_max=*/20);
 }
 
-TEST_F(DatagramTest, RareLossIsRepairedBeforeThePingAfter5Ms) {
+TEST_F(DatagramTest, RareLossIsRepairedWithin4Ms) {
   cluster_.network.set_options(
       {.latency = {.outlier_probability = 0}, .datagram_loss_probability = 0.001});
   EXPECT_LT(run_rounds().back() / 1us, 4000);

@@ -399,17 +399,19 @@ void rejoin_behind_stale_tail(std::uint64_t sync_bytes, bool has_tail = true) {
   cluster.loop.run_for(10s);
 
   if (has_tail) {
-    cluster.network.block_link(simulation::HostId{1}, kClientHost);
+    cluster.get_node(0).process.set_paused(true);  // So the writes do not settle.
     ASSERT_TRUE(client.submit(Operation::kWrite, offset, 8 * kChunkBytes, 2).is_ok());
-    cluster.loop.run_for(5ms);
-    ASSERT_EQ(cluster.get_node(1).store->list_members().at(0)->get_tail_size(), 8);
+    const store::MemberStore& member = *cluster.get_node(1).store->list_members().at(0);
+    ASSERT_TRUE(cluster.loop.run_until([&] { return member.get_tail_size() == 8; }, 20ms));
+    cluster.loop.run_for(5ms);  // For their commit.
+    ASSERT_EQ(member.get_tail_size(), 8);
   }
   cluster.kill_node(1);
+  cluster.get_node(0).process.set_paused(false);
   client.run(Operation::kTrim, offset, 8 * kChunkBytes);
   ASSERT_EQ(client.run(Operation::kWrite, offset, sync_bytes, 3).code, StatusCode::kOk);
   cluster.loop.run_for(2s);
   ASSERT_FALSE(client.get_volume().get_report().stripes[0].is_clean);
-  if (has_tail) cluster.network.unblock_link(simulation::HostId{1}, kClientHost);
   cluster.start_node(1);
   client.wait_until_clean();
   cluster.kill_node(0);

@@ -65,6 +65,12 @@ class IsolationTest : public testing::Test, private client::VolumeObserver {
     return request;
   }
 
+  void remove_outliers() {
+    cluster_.network.set_options({.latency = {.outlier_probability = 0}});
+    for (std::uint32_t index = 0; index < 3; ++index)
+      cluster_.get_node(index).device.set_options({.latency = {.outlier_probability = 0}});
+  }
+
   Duration measure_read() {
     const TimePoint start = cluster_.loop.get_time();
     const Duration latency =
@@ -102,10 +108,9 @@ class IsolationTest : public testing::Test, private client::VolumeObserver {
   std::unique_ptr<client::AttachedVolume> victim_;
 };
 
-TEST_F(IsolationTest, BulkVolumeMovesToASecondConnectionAndBackWithoutFailoverOrReordering) {
+TEST_F(IsolationTest, BulkWritesBesideConformingReadsCauseNoFailoverOrReordering) {
   attach_volumes({.reservation_iops = 8000});
   measure_reads_beside_writes();
-  EXPECT_EQ(count_connections(), 2);
 
   for (int count = 0; count < 30; ++count) {
     const TestRequest& read = wait_for(submit(*aggressor_, Operation::kRead, kBlockBytes));
@@ -116,25 +121,29 @@ TEST_F(IsolationTest, BulkVolumeMovesToASecondConnectionAndBackWithoutFailoverOr
   EXPECT_EQ(aggressor_->get_statistics().failover_count, 0);
 }
 
-TEST_F(IsolationTest, LowerTierMovesToItsOwnConnectionOnlyBesideATighterOne) {
+TEST_F(IsolationTest, LostWriteOfALowerTierDoesNotDelayATighterOne) {
+  remove_outliers();
   attach_volumes({.reservation_iops = 8000}, /*extra_budget=*/4ms);
   cluster_.loop.run_for(1s);
-  for (const int expected_count : {1, 2}) {
-    for (int fill = 1; fill <= 10; ++fill)
-      wait_for(submit(*aggressor_, Operation::kWrite, kBlockBytes, fill));
-    EXPECT_EQ(wait_for(submit(*aggressor_, Operation::kRead, kBlockBytes)).bytes.front(),
-              std::byte{10});
-    EXPECT_EQ(count_connections(), expected_count);
-    wait_for(submit(*victim_, Operation::kWrite, kBlockBytes));
-  }
+  // The victim's writes have one block, and those of the aggressor two.
+  cluster_.network.set_packet_filter(
+      [](const simulation::Packet& packet) { return packet.bytes.size() < 2 * kBlockBytes; });
+  const TestRequest& lost_write = submit(*aggressor_, Operation::kWrite, 2 * kBlockBytes, 9);
+  cluster_.loop.run_for(50us);
+  const TimePoint start = cluster_.loop.get_time();
+  const TestRequest& write = wait_for(submit(*victim_, Operation::kWrite, kBlockBytes));
+  EXPECT_LT((write.completion_time - start) / 1us, 600);
+  EXPECT_FALSE(lost_write.code);
+
+  cluster_.network.set_packet_filter({});
+  wait_for(lost_write);
+  EXPECT_EQ(wait_for(submit(*aggressor_, Operation::kRead, kBlockBytes)).bytes.front(),
+            std::byte{9});
   EXPECT_EQ(aggressor_->get_statistics().failover_count, 0);
 }
 
 TEST_F(IsolationTest, VolumeWithinItsReservationKeepsItsLatency) {
-  // Random outliers would decide the means.
-  cluster_.network.set_options({.latency = {.outlier_probability = 0}});
-  for (std::uint32_t index = 0; index < 3; ++index)
-    cluster_.get_node(index).device.set_options({.latency = {.outlier_probability = 0}});
+  remove_outliers();  // They would decide the means.
   attach_volumes({.reservation_iops = 8000});
   Duration alone{};
   for (int count = 0; count < 50; ++count) alone += measure_read() / 50;
@@ -154,12 +163,6 @@ TEST_F(IsolationTest, BulkWritesFillASlowLinkWithoutAQueue) {
   EXPECT_LT(measure_reads_beside_writes() / 1us, 1000);  // The credit windows hold 4,200 µs.
   const Duration transfer_time = Duration{1s} * 2 * kWriteCount * kChunkBytes / kLinkBytesPerSecond;
   EXPECT_GT(1.0 * transfer_time / (cluster_.loop.get_time() - start), 0.5);
-}
-
-TEST_F(IsolationTest, VolumeWithoutReservationGetsNoConnectionOfItsOwn) {
-  attach_volumes({});
-  measure_reads_beside_writes();
-  EXPECT_EQ(count_connections(), 1);
 }
 
 }  // namespace

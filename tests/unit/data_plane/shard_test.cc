@@ -202,7 +202,9 @@ TEST(FalseShardTest, ClientSendsOnlyOpensToAShardWithoutTheKey) {
                            [&](rpc::ServerConnection& connection) {
                              return std::make_unique<FalseShard>(connection, request_counts);
                            }};
-  wire::Lease lease = TestCluster::make_lease(1);
+  // The first view of a stripe needs all its members.
+  static_cast<void>(TestClient{cluster, TestCluster::make_lease(1)});
+  wire::Lease lease = TestCluster::make_lease(1, {}, LeaseEpoch{2});
   lease.stripes[0].endpoints[0] = simulation::SimulatedNetwork::get_endpoint(kFalseHost, kPort);
 
   TestClient client{cluster, lease, {}, /*waits_until_clean=*/false};
