@@ -22,9 +22,9 @@ constexpr Duration kDetectionDuration = 20 * kLatencyTarget;
 // Below qos::kReservationMargin, so that the shards also work off a backlog.
 constexpr double kReservationMargin = 1.03;
 constexpr double kGainMax = 0.25;
-// A shorter backlog is no standing queue. That of a quarter adds nothing to the path's latency.
+// A shorter backlog is no standing queue.
 constexpr std::uint32_t kRequestCountMin = 32;
-constexpr std::uint32_t kShortRequestCountMax = kRequestCountMin / 4;
+constexpr std::uint32_t kDrainedRequestCount = kRequestCountMin / 4;
 // The burst of 64 requests that a budget covers, and those that arrive while it is served.
 constexpr std::uint32_t kBurstRequestCountMax = 96;
 
@@ -35,7 +35,7 @@ void BacklogLimit::set_reservation(std::uint64_t iops) {
 }
 
 Duration BacklogLimit::get_queue_time(Duration age) const {
-  return age - std::min(media_time_, kMediaTimeMax) - get_network_time_min();
+  return age - std::min(media_time_, kMediaTimeMax) - base_round_trip_;
 }
 
 bool BacklogLimit::is_exceeded(const Backlog& backlog, bool is_conforming, TimePoint now) const {
@@ -51,8 +51,8 @@ bool BacklogLimit::is_exceeded(const Backlog& backlog, bool is_conforming, TimeP
 
 // A program that has been stalled submits the requests of that time together.
 void BacklogLimit::record_acceptance(std::uint32_t block_count, TimePoint now) {
-  if (accepted_tag_.get_time() <= now + kLatencyTarget)
-    accepted_tag_.charge(block_count, now - StallAllowance::kStallTimeMax);
+  accepted_tag_.charge(block_count, now - StallAllowance::kStallTimeMax);
+  accepted_tag_.cancel_debt_after(now + kLatencyTarget + accepted_tag_.get_duration(block_count));
 }
 
 // The queue stays short only because of the refusals, so each prolongs a detection while half of
@@ -68,9 +68,8 @@ void BacklogLimit::record_completion(const Completion& completion, const Backlog
                                      TimePoint now) {
   const RequestTimes& times = completion.times;
   media_time_ = std::max(times.media, media_time_ - media_time_ / 16);
-  network_time_min_ = std::min(network_time_min_, times.network);
-  if (completion.found_backlog.request_count <= kShortRequestCountMax || times.network < path_time_)
-    path_time_ = times.network;
+  base_round_trip_ = completion.base_round_trip;
+  path_time_ = std::min(path_time_, times.network);
   const Duration age = std::max(now - completion.arrival_time - times.own_cap, backlog.oldest_age);
   update_time_per_block(completion, get_queue_time(age) - times.failover, now);
   if (completion.is_oldest) detect_standing_queue(completion, backlog.request_count, now);
@@ -80,7 +79,7 @@ void BacklogLimit::update_time_per_block(const Completion& completion, Duration 
                                          TimePoint now) {
   // The estimate follows within about a quarter of a backlog, whatever the volume's rate is.
   // After a long gap, the means describe an earlier load.
-  const double block_count = completion.found_backlog.block_count;
+  const double block_count = completion.found_block_count;
   const double gap = (now - std::exchange(completion_time_, now)) / Time{kGrowthTime};
   const double gain = gap >= 1 ? 1 : std::min(4 * completion.block_count / block_count, kGainMax);
   mean_block_count_ += gain * (block_count - mean_block_count_);
@@ -96,13 +95,19 @@ void BacklogLimit::update_time_per_block(const Completion& completion, Duration 
 // requests that arrive after it was found late are late too.
 void BacklogLimit::detect_standing_queue(const Completion& completion, std::uint32_t request_count,
                                          TimePoint now) {
-  const TimePoint start_time = completion.arrival_time + completion.times.own_cap;
-  stalls_.record_stall(now - std::max(std::exchange(oldest_completion_time_, now), start_time),
-                       now);
-  const Duration allowance = std::max(stalls_.get_duration(now), core_stalls_.get_duration(now));
-  standing_time_ = now - start_time - completion.times.failover - media_time_ - path_time_;
-  const bool is_drained = request_count < kShortRequestCountMax;
-  if (is_drained) standing_queue_end_ = kImmediately;
+  const RequestTimes& times = completion.times;
+  const TimePoint start_time = completion.arrival_time + times.own_cap;
+  const Duration gap = now - std::max(std::exchange(oldest_completion_time_, now), start_time);
+  stalls_.record_stall(gap - std::min(times.media, kLatencyTarget), now);
+  path_time_ = std::max(path_time_, std::min(gap, times.network));
+  const Duration core_allowance = core_stalls_.get_duration(now);
+  const Duration allowance = std::max(stalls_.get_duration(now), core_allowance);
+  standing_time_ = now - start_time - times.failover - media_time_ - path_time_;
+  // A refusal would not shorten the wait for a core that runs rarely.
+  if (core_allowance > kLatencyTarget)
+    standing_time_ = std::min(standing_time_, times.shard_queue + times.network - path_time_);
+  const bool is_drained = request_count < kDrainedRequestCount;
+  if (is_drained && standing_time_ <= kLatencyTarget) standing_queue_end_ = kImmediately;
   if (is_drained || standing_time_ <= std::max(kLatencyTarget, allowance)) {
     late_time_ = kNever;
     return;

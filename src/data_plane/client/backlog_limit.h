@@ -29,9 +29,10 @@ class BacklogLimit {
 
   struct Completion {
     std::uint32_t block_count = 1;
-    Backlog found_backlog;  // On its arrival, with itself. The age is not used.
+    std::uint64_t found_block_count = 1;  // The backlog on its arrival, with itself.
     TimePoint arrival_time;
     RequestTimes times;
+    Duration base_round_trip{};  // To its stripe, without any queue.
     bool is_oldest = true;
   };
 
@@ -48,7 +49,7 @@ class BacklogLimit {
   void record_completion(const Completion& completion, const Backlog& backlog, TimePoint now);
 
   // Returns the latency of a request that waits in no queue.
-  Duration get_base_latency() const { return media_time_ + get_network_time_min(); }
+  Duration get_base_latency() const { return media_time_ + base_round_trip_; }
   // Returns the part of `age` that a shorter backlog would have saved.
   Duration get_queue_time(Duration age) const;
 
@@ -57,9 +58,6 @@ class BacklogLimit {
 
   static constexpr Time kTimePerBlockMin = 1us;  // The rate of a client core.
 
-  Duration get_network_time_min() const {
-    return network_time_min_ == Duration::max() ? Duration{} : network_time_min_;
-  }
   void update_time_per_block(const Completion& completion, Duration queue_time, TimePoint now);
   void detect_standing_queue(const Completion& completion, std::uint32_t request_count,
                              TimePoint now);
@@ -67,8 +65,9 @@ class BacklogLimit {
   const StallAllowance& core_stalls_;
   qos::RateTag accepted_tag_;
   Duration media_time_{};  // The highest among the last completed requests.
-  Duration network_time_min_ = Duration::max();
-  // Like network_time_min_, but it rises to that of a request that has found a short backlog.
+  Duration base_round_trip_{};
+  // The lowest time in the network since the last stall that was as long. A path that becomes
+  // longer starts with such a stall, and a queue does not.
   Duration path_time_{};
 
   // The mean queue time divided by the mean backlog is the time that a block adds.

@@ -55,9 +55,14 @@ wire::Flags Piece::take_cap_flags() {
   return cap_flags_;
 }
 
+// Bulk pieces count even if they are not covered, so a volume that the network's window serves
+// above its reservation has no reserved ones.
 bool Piece::charge_reservation(TimePoint now) {
-  return owner_.reservation_meter.record_request(get_transfer_block_count(),
-                                                 pending_.timeline.arrival_time, now);
+  const bool is_reserved = get_reservation_time() <= now;
+  if (is_reserved || !is_conforming())
+    owner_.reservation_meter.record_request(get_transfer_block_count(),
+                                            pending_.timeline.arrival_time, now);
+  return is_reserved;
 }
 
 void Piece::start() {

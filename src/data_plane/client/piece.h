@@ -20,9 +20,7 @@ struct PendingRequest : ListNode<PendingRequest> {
   std::uint64_t issued_bytes = 0;  // The prefix that has been split into pieces.
   std::uint32_t piece_count = 0;   // Of those, the incomplete ones.
   StatusCode code = StatusCode::kOk;
-  // Of its volume, once it was accepted.
-  std::uint64_t backlog_block_count = 0;
-  std::uint32_t backlog_request_count = 0;
+  std::uint64_t backlog_block_count = 0;  // Of its volume, once it was accepted.
   bool is_conforming = false;
   bool is_marked = false;                             // See RequestPipeline::mark_mutations.
   std::unique_ptr<AllocationMap> allocation_map;      // kBlockStatus only
@@ -100,6 +98,7 @@ class Piece : public replication::StripeOperation,
 
  private:
   wire::Flags take_cap_flags() final;
+  TimePoint get_reservation_time() const final { return owner_.reservation_meter.get_due_time(); }
   bool charge_reservation(TimePoint now) final;
   void on_blocks(std::span<const wire::ReceivedBlock> blocks) override;
   void on_list(const wire::ReceivedList& list) override;

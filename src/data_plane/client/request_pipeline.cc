@@ -218,7 +218,7 @@ Status RequestPipeline::submit(Request& request) {
   const std::uint32_t request_block_count = count_blocks(layout, request);
   pending.backlog_block_count = backlog_block_count_ += request_block_count;
   backlog_limit_.record_acceptance(request_block_count, context_.core.get_time());
-  pending.backlog_request_count = ++request_count_;
+  ++request_count_;
   ++queued_request_count_;
   queued_bytes_ += get_transfer_bytes(request);
   link_once(context_.woken_pipelines, *this);
@@ -487,12 +487,14 @@ void RequestPipeline::on_piece_sent() {
   if (!queued_.empty() && !is_scheduled_) link_once(context_.woken_pipelines, *this);
 }
 
-void RequestPipeline::update_backlog_limit(const PendingRequest& completed) {
+void RequestPipeline::update_backlog_limit(const Piece& last_piece) {
+  const PendingRequest& completed = last_piece.get_pending_request();
   backlog_limit_.record_completion(
       {.block_count = count_blocks(layout, completed.request),
-       .found_backlog = {completed.backlog_request_count, completed.backlog_block_count},
+       .found_block_count = completed.backlog_block_count,
        .arrival_time = completed.timeline.arrival_time,
        .times = completed.timeline.times,
+       .base_round_trip = last_piece.get_holder().get_base_round_trip(),
        .is_oldest = are_writes_blocked_ || &completed == &issued_.front()},
       get_backlog(), context_.timers.get_time());
 }
@@ -510,7 +512,7 @@ void RequestPipeline::on_piece_completion(Piece& piece) {
       --pending.piece_count == 0 && pending.issued_bytes == pending.request.length_bytes;
   if (is_last_piece) {
     accounting_.record_service(pending.timeline, piece, piece.get_holder().get_view_start_time());
-    update_backlog_limit(pending);
+    update_backlog_limit(piece);
     if (is_budgeted(pending)) {
       const RequestTimes& times = pending.timeline.times;
       overhead_us_ = std::min<Duration::rep>(

@@ -94,7 +94,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   bool overtake_blocked_writes();
   void overtake_large_request();
   bool must_leave_room_for_small_requests() const;
-  void update_backlog_limit(const PendingRequest& completed);
+  void update_backlog_limit(const Piece& last_piece);
   void schedule_merge_job();
   Duration merge_listings();
   void release_completions();

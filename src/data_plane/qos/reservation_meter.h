@@ -22,20 +22,21 @@ class ReservationMeter {
     tag_.cancel_debt_after(now);
   }
 
-  bool is_due(TimePoint now) const { return tag_.has_rate() && tag_.get_time() <= now; }
+  // Returns the time from which the reservation covers the next request.
+  TimePoint get_due_time() const { return tag_.has_rate() ? tag_.get_time() : kNever; }
 
-  // Charges a request that has waited since `arrival_time`, and returns whether it is covered. As
-  // in mClock, a flow keeps the reservation that it has missed while it was backlogged.
-  bool record_request(std::uint32_t block_count, TimePoint arrival_time, TimePoint now) {
-    const bool is_reserved = is_due(now);
-    tag_.charge(block_count, std::max(arrival_time - kIdleCredit, now - kBalanceMax));
-    tag_.cancel_debt_after(now + kBalanceMax);
-    return is_reserved;
+  // Charges a request that has waited since `arrival_time`. As in mClock, a flow keeps the
+  // reservation that it has missed while it was backlogged.
+  void record_request(std::uint32_t block_count, TimePoint arrival_time, TimePoint now) {
+    tag_.charge(block_count, std::max(arrival_time - kIdleCredit, now - kCreditMax));
+    tag_.cancel_debt_after(now + kDebtMax + tag_.get_duration(block_count));
   }
 
  private:
-  // The most that a backlogged flow makes up for, and that service above the reservation postpones.
-  static constexpr Duration kBalanceMax = 20 * kIdleCredit;
+  // A backlogged flow makes up for at most this time.
+  static constexpr Duration kCreditMax = 20 * kIdleCredit;
+  // Service above the reservation postpones it by at most this time and one request.
+  static constexpr Duration kDebtMax = 4 * kIdleCredit;
 
   RateTag tag_;
 };

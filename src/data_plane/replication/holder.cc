@@ -24,8 +24,6 @@ constexpr Duration kRejoinTimeoutMax = 4s;
 // margin.
 constexpr int kSyncRoundTripCount = 8;
 
-constexpr Duration kBypassRetryInterval = 500us;
-
 // All stripes of a node find its failure at once. The idle ones spread their view changes over this
 // time, or the requests of the others would wait behind them.
 constexpr Duration kIdleFailoverDelayMax = 200ms;
@@ -253,10 +251,8 @@ void Holder::run_step() {
                             : recovery_.restore_redundancy();
     if (quorum && group_.is_usable(*quorum)) propose_view(*quorum);
   }
-  for (const std::uint32_t slot : group_.get_link_slots()) {
-    const TimePoint retry_time = group_.get_link(slot).retry_time;
-    if (retry_time > group_.get_time()) group_.schedule_step(retry_time);
-  }
+  for (const std::uint32_t slot : group_.get_link_slots())
+    group_.schedule_future_step(group_.get_link(slot).retry_time);
   if (is_serving() && group_.get_quorum().is_clean()) release_witnesses();
   if (group_.has_served()) confirm_members();
   const bool is_witness_full =
@@ -391,7 +387,7 @@ void Holder::bypass_member(std::uint32_t slot) {
         (!view_change_ && !writes_.is_delayed_only_by(slot)) ||
         !context_.hedge_budget.take_messages(
             count_bypass_messages(group_.get_layout(), writes_.get_unsettled_count()))) {
-      return group_.schedule_step(group_.get_time() + kBypassRetryInterval);
+      return group_.schedule_step(group_.get_time() + group_.get_link(slot).channel.get_timeout());
     }
     priority_ = priority;
   }

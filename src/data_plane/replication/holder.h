@@ -66,6 +66,10 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void add_counters(HolderCounters& sum) const;
   // Returns when reads or writes resumed after the last takeover, failover or rejoin.
   TimePoint get_view_start_time() const { return view_start_time_; }
+  // Returns the round trip to a member of the quorum, without any queue.
+  Duration get_base_round_trip() const {
+    return group_.get_link(group_.get_quorum().get_slots().front()).channel.get_base_round_trip();
+  }
 
   // No previous holder can confirm a read through this stripe any more.
   bool has_promises() const { return !takeover_; }

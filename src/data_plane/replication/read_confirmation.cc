@@ -8,14 +8,11 @@
 namespace keel::replication {
 namespace {
 
-// How long an answered read waits for its confirmation, beyond a round trip, before all members are
-// asked. A bulk check and its reply may each wait for a batch, and for the read's slack.
-constexpr Duration kConformingCheckTimeout = 150us;
-constexpr Duration kBulkCheckTimeout = 600us;
-
-Duration get_check_timeout(const StripeOperation& operation) {
-  return operation.is_conforming() ? kConformingCheckTimeout
-                                   : kBulkCheckTimeout + 2 * operation.slack_us * 1us;
+// Returns how long an answered read waits for its confirmation before all members are asked. A bulk
+// check and its reply may each wait for a batch, and for the read's slack.
+Duration get_check_timeout(const StripeOperation& operation, const MemberLink& replica) {
+  const Duration timeout = replica.channel.get_timeout();
+  return operation.is_conforming() ? timeout : 2 * (timeout + operation.slack_us * 1us);
 }
 
 // A check may exceed the credit window, but not pile up at a silent member. A full member
@@ -52,8 +49,7 @@ void ReadConfirmer::record_result(StripeOperation& operation, MemberLink& replic
   if (operation.read_number_ <= volume_.confirmed_count)
     return operation.on_completion(StatusCode::kOk, phase);
   operation.phase_ = phase;
-  operation.check_deadline_ =
-      group_.get_time() + replica.channel.get_round_trip() + get_check_timeout(operation);
+  operation.check_deadline_ = group_.get_time() + get_check_timeout(operation, replica);
   answered_.push_back(operation);
   barrier_count_ += operation.is_barrier ? 1 : 0;
   link_once(volume_.waiting_stripes, *this);

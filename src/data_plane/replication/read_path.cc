@@ -5,8 +5,6 @@
 namespace keel::replication {
 namespace {
 
-constexpr Duration kHedgeRetryInterval = 250us;
-
 // Returns false if the reply is malformed.
 bool deliver_result(StripeOperation& operation, const wire::Frame& frame) {
   if (operation.kind == StripeOperation::Kind::kLeaseCheck) return true;
@@ -57,7 +55,10 @@ bool is_better_replica(const StripeOperation& operation, const MemberLink& link,
 bool ReadPath::start_next() {
   if (queued_.empty()) return false;
   MemberLink* const replica = choose_replica(queued_.front());
-  if (replica == nullptr) return false;
+  if (replica == nullptr) {
+    group_.schedule_future_step(queued_.front().get_reservation_time());
+    return false;
+  }
 
   StripeOperation& operation = take_front(queued_);
   if (free_ids_.empty()) {
@@ -78,16 +79,7 @@ bool ReadPath::start_next() {
 void ReadPath::hedge_late_reads() {
   const SlotSet replica_slots = group_.get_layout().get_replicas();
   const SlotSet late_slots = group_.filter_slots(replica_slots, is_late);
-  if (late_slots.empty()) return;
-  if (late_slots == replica_slots) {
-    // No event follows the end of kLate.
-    const auto is_only_late = [](const MemberLink& link) {
-      return link.get_health() == Health::kLate;
-    };
-    if (!group_.filter_slots(late_slots, is_only_late).empty() && !is_idle())
-      group_.schedule_step(group_.get_time() + kHedgeRetryInterval);
-    return;
-  }
+  if (late_slots.empty() || late_slots == replica_slots) return;
   for (std::uint32_t request_id = 0; request_id < in_flight_.size(); ++request_id) {
     StripeOperation* const operation = in_flight_[request_id].operation;
     if (operation == nullptr || !operation->is_conforming() ||
@@ -96,9 +88,14 @@ void ReadPath::hedge_late_reads() {
     const SlotSet hedge_slots =
         group_.filter_slots(replica_slots - late_slots,
                             [&](const MemberLink& link) { return can_serve(link, *operation); });
-    if (!hedge_slots.empty() && budget_.take_messages(1)) {
+    if (hedge_slots.empty()) continue;
+    MemberLink& replica = group_.get_link(hedge_slots.front());
+    // Behind a queue that both replicas share, a hedge would only lengthen it.
+    if (!replica.channel.has_overtaken(group_.get_link(late_slots.front()).channel))
+      return group_.schedule_step(group_.get_time() + replica.channel.get_timeout() / 4);
+    if (budget_.take_messages(1)) {
       ++hedge_count_;
-      send_read(group_.get_link(hedge_slots.front()), request_id);
+      send_read(replica, request_id);
       confirmer_.record_hedge(*operation);
     }
   }
@@ -136,7 +133,8 @@ void ReadPath::send_request(MemberLink& link, StripeOperation& operation,
 
 bool ReadPath::can_serve(const MemberLink& replica, const StripeOperation& operation) const {
   return group_.get_quorum().contains(replica.slot) && replica.is_current &&
-         !operation.corrupt_slots_.contains(replica.slot) && replica.channel.has_credit();
+         !operation.corrupt_slots_.contains(replica.slot) &&
+         replica.channel.has_credit(operation.get_reservation_time() <= group_.get_time());
 }
 
 // Equal replicas alternate.

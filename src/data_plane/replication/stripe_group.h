@@ -33,6 +33,9 @@ class StripeGroup {
   TimePoint get_time() const { return timers_.get_time(); }
   RandomEngine& get_random() const;
   void schedule_step(TimePoint time) { timers_.schedule(timer_, time); }
+  void schedule_future_step(TimePoint time) {
+    if (time > get_time()) schedule_step(time);
+  }
 
   const wire::StripeGrant& get_grant() const { return grant_; }
   // Links follow their members to new slots and endpoints. A new membership ends a joint view.

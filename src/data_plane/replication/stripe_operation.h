@@ -58,8 +58,10 @@ class StripeOperation : public ListNode<StripeOperation> {
   // Called whenever the operation is sent. Only the first call returns wire::kFlagFirstPart and
   // wire::kFlagWholeBlocks.
   virtual wire::Flags take_cap_flags() { return 0; }
-  // Called at the same times. Returns whether the volume's reservation covers the operation, which
-  // then passes the network's window.
+  // From this time, the volume's reservation covers the operation, which then passes the network's
+  // window.
+  virtual TimePoint get_reservation_time() const { return kNever; }
+  // Called whenever the operation is sent. Returns whether the reservation covers it.
   virtual bool charge_reservation(TimePoint /*now*/) { return false; }
 
  private:

@@ -74,7 +74,10 @@ bool WritePath::is_delayed_only_by(std::uint32_t slot) const {
 
 bool WritePath::start_next() {
   if (queued_.empty() || !has_sequences_left()) return false;
-  if (!has_window(queued_.front()) && !promote_small_write()) return false;
+  if (!has_window(queued_.front()) && !promote_small_write()) {
+    group_.schedule_future_step(queued_.front().get_reservation_time());
+    return false;
+  }
   StripeOperation& operation = queued_.front();
   Extent& extent = operation.write.extent;
   // A marker changes nothing that a previous holder can read.
@@ -137,9 +140,13 @@ bool WritePath::move_to_front(StripeOperation& operation) {
 
 bool WritePath::has_window(const StripeOperation& operation, bool exceeds_credit) const {
   const Extent& extent = operation.write.extent;
+  const bool is_reserved = operation.get_reservation_time() <= group_.get_time();
+  const bool is_prompt =
+      is_reserved || (operation.is_conforming() && !is_large_conforming_write(operation));
   const auto has_credit = [&](std::uint32_t slot) {
     const transport::Channel& channel = group_.get_link(slot).channel;
-    return exceeds_credit ? channel.is_open() : channel.has_credit();
+    if (exceeds_credit) return channel.is_open();
+    return channel.has_credit(is_reserved) && (is_prompt || !channel.is_congested());
   };
   // A member that is catching up paces the writes too, or it might never finish.
   const MemberLink* const forward_target = recovery_.get_forward_target();

@@ -9,6 +9,7 @@ Client::Client(qos::CoreScheduler& scheduler, BufferPool& buffers, io::Network& 
     : Multiplexer(scheduler, buffers, std::make_unique<StreamPort>(scheduler.get_timers(), network),
                   options.offer),
       network_(network),
+      initial_window_bytes_(options.initial_window_bytes),
       random_(options.random_seed) {}
 
 Path Client::get_udp_path(const Endpoint& server) {

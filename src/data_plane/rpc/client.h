@@ -3,6 +3,7 @@
 #include <array>
 
 #include "common/base/backoff.h"
+#include "data_plane/rpc/congestion_window.h"
 #include "data_plane/rpc/multiplexer.h"
 
 namespace keel::rpc {
@@ -14,6 +15,8 @@ class Client final : public Multiplexer {
   struct Options {
     std::uint64_t random_seed = 0;  // For backoff jitter.
     Offer offer;
+    // At most CongestionWindow::kInitialBytes. Background work starts with less.
+    std::uint32_t initial_window_bytes = CongestionWindow::kInitialBytes;
   };
 
   // `scheduler`, `buffers` and `network` must outlive the client.
@@ -28,6 +31,7 @@ class Client final : public Multiplexer {
   void on_packet(const PacketHeader& header, Bytes packet, const Path& source) override;
 
   io::Network& network_;
+  const std::uint32_t initial_window_bytes_;
   RandomEngine random_;
   std::array<io::PacketPort*, 2> udp_ports_{};  // For IPv6 and IPv4.
 };

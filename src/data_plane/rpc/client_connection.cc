@@ -14,7 +14,8 @@ constexpr Duration kHelloTimeout = 10ms;
 constexpr Duration kTcpDelay = 100ms;
 // The search for a larger MTU, or for a way back to UDP, backs off to this many sweeps.
 constexpr std::uint32_t kDiscoverySweepCountMax = 64;
-constexpr std::uint8_t kBackoffCountMax = 16;
+constexpr std::uint8_t kBackoffCountMax = 24;
+constexpr int kLossCountMax = 8;
 
 std::size_t get_index(Urgency urgency) { return static_cast<std::size_t>(urgency); }
 
@@ -108,7 +109,7 @@ void ClientConnection::on_arrival(const Arrival& arrival) {
   sender_.set_window_bytes(std::min(window_.get_bytes(), credit_bytes_));
 
   update_path(arrival);
-  learn_timeout(/*has_loss=*/lost_count > 0 || has_missing_packets());
+  learn_timeout(/*has_loss=*/lost_count > 0 || arrival.follows_gap || has_missing_packets());
   receive_time_ = now;
   timeout_count_ = 0;
   awaits_probe_answer_ = is_last_probe_refused_ = was_probe_refused_ = false;
@@ -143,6 +144,10 @@ void ClientConnection::on_sweep() {
   if (!is_established_ || timeout_count_ > 0) return;
   // A connection that the server ends at once, for example for lack of a proof, keeps backing off.
   if (get_time() >= hello_time_ + kSweepInterval) reconnect_backoff_.reset();
+  recent_silence_count_ /= 2;
+  // Few packets would take minutes to lower a timeout that an earlier congestion has raised.
+  if (!std::exchange(has_used_half_timeout_, false))
+    for (Duration& timeout : timeouts_) timeout -= timeout / 4;
   // The server keeps the last replies until it hears of their arrival.
   if (has_unacknowledged_input() && get_time() >= receive_time_ + kSweepInterval) request_ack();
   if (server_status_ != 0 || get_time() >= receive_time_ + kKeepaliveInterval) request_probe();
@@ -226,16 +231,19 @@ void ClientConnection::handle_welcome(Bytes packet, const Path& source) {
   late_since_ = kNever;
   receive_time_ = get_time();
   timeout_count_ = 0;
-  window_ = {};
+  window_ = CongestionWindow{client_.initial_window_bytes_};
   window_.record_round_trip(std::max<Duration>(get_time() - hello_time_, 1us), get_time());
   credit_bytes_ = CongestionWindow::kInitialBytes;
   sender_.set_window_bytes(credit_bytes_);
-  const Path udp_path = client_.get_udp_path(server_);
-  mtu_ = {udp_path.port == nullptr ? 0 : udp_path.port->get_packet_bytes_max(server_),
-          io::get_payload_bytes_max(1500, server_)};
   sweep_count_ = 0;
   if (uses_tcp()) packet_bytes_ = io::PacketPort::kPacketBytesMax;
-  discover_mtu();
+  // All clients of a restarted server return at once, so they keep a size that they have found.
+  if (uses_tcp() || mtu_.get_packet_bytes() == kBasePacketBytes || mtu_.needs_probes()) {
+    const Path udp_path = client_.get_udp_path(server_);
+    mtu_ = {udp_path.port == nullptr ? 0 : udp_path.port->get_packet_bytes_max(server_),
+            io::get_payload_bytes_max(1500, server_)};
+    discover_mtu();
+  }
   restart_timer();
   observer_.on_established();
 }
@@ -306,8 +314,7 @@ void ClientConnection::record_loss(PathMtu::Direction direction) {
 void ClientConnection::discover_mtu() {
   const Path udp_path = client_.get_udp_path(server_);
   if (udp_path.port == nullptr) return;
-  // An answer to a later probe makes the client give up the earlier ones, so the largest goes
-  // first.
+  // An answer that a later one overtakes is discarded, so the largest goes last.
   for (const std::size_t packet_bytes : mtu_.get_probe_sizes()) {
     if (packet_bytes >= mtu_.get_packet_bytes()) send_probe(udp_path, packet_bytes);
   }
@@ -343,19 +350,22 @@ Duration ClientConnection::get_timeout(Urgency urgency) const {
   return std::max(timeouts_[get_index(urgency)], round_trip + round_trip / 4 + kTimeoutMin);
 }
 
-// Tracks a quantile: the timeout rises by 1/4 after each false alarm, and falls by 1/256 otherwise,
-// which balances when 2% of the waits exceed it. So probes add a bounded load on any network, and a
-// stall of any length counts once.
+// Tracks a quantile: the timeout rises by 1/4 after each false alarm, and falls by 1/1024
+// otherwise, which balances when 0.5% of the waits exceed it. So probes add a bounded load on any
+// network. A silence of two timeouts is a stall, which the timeout must not learn to tolerate.
 void ClientConnection::learn_timeout(bool has_loss) {
   const bool is_prompt = unanswered_counts_[get_index(Urgency::kPrompt)] > 0;
   const Urgency urgency = is_prompt ? Urgency::kPrompt : Urgency::kBulk;
   const std::size_t index = get_index(urgency);
+  recent_loss_count_ = std::clamp(recent_loss_count_ + (has_loss ? 1 : -1), 0, kLossCountMax);
+  has_used_half_timeout_ |=
+      !has_loss && (timeout_count_ > 0 || deadline_ < get_time() + timeouts_[index] / 2);
   if (has_loss) {
     backoff_counts_ = {};
   } else if (timeout_count_ == 0) {
-    timeouts_[index] -= timeouts_[index] / 256;
+    timeouts_[index] -= timeouts_[index] / 1024;
   } else if (unanswered_counts_[index] > 0) {
-    if (backoff_counts_[index] == 0)
+    if (backoff_counts_[index] == 0 && timeout_count_ == 1 && recent_loss_count_ == 0)
       timeouts_[index] = std::min(get_timeout(urgency) * 5 / 4, kSweepInterval);
     increment_backoff(backoff_counts_[index]);
   }
@@ -406,7 +416,10 @@ void ClientConnection::handle_timeout() {
   was_probe_refused_ = std::exchange(is_last_probe_refused_, false);
   // Behind a queue, padding would add more load than the requests do.
   probe_server(0);
-  set_deadline(now + apply_backoff(get_timeout(), timeout_count_));
+  // On a lossy path, an unanswered probe is no sign of a stalled server.
+  if (recent_loss_count_ > kLossCountMax / 2) probe_server(0);
+  set_deadline(now +
+               apply_backoff(get_timeout(), std::max(timeout_count_ - recent_loss_count_, 0)));
   increment_backoff(timeout_count_);
   constexpr std::size_t kPromptIndex = static_cast<std::size_t>(Urgency::kPrompt);
   if (std::exchange(awaits_probe_answer_, true) ||
@@ -418,6 +431,7 @@ void ClientConnection::handle_timeout() {
 void ClientConnection::set_late(bool is_now_late) {
   if (is_now_late == is_late()) return;
   late_since_ = is_now_late ? get_time() : kNever;
+  if (!is_now_late) increment_backoff(recent_silence_count_);
   observer_.on_health_change();
 }
 

@@ -46,15 +46,23 @@ class ClientConnection final : public Connection {
   // Counts a malformed reply or a wrong proof, and resets the connection.
   void report_violation();
 
-  // Whether the server owes a packet that has taken longer than 98% of them do, or is not
+  // Whether the server owes a packet that has taken longer than 99.5% of them do, or is not
   // connected. A request that waits in the server is no such debt, once a probe has found it there.
   bool is_late() const { return late_since_ != kNever; }
   TimePoint get_late_since() const { return late_since_; }
+  // Counts the silences that have ended, up to a bound. It is halved once in kSweepInterval.
+  int get_recent_silence_count() const { return recent_silence_count_; }
   // Returns the silence after which a prompt request makes the server late.
   Duration get_timeout() const { return get_timeout(Urgency::kPrompt); }
   // See Server::set_status. While it is not zero, an idle connection asks once in kSweepInterval.
   std::uint16_t get_server_status() const { return server_status_; }
   const CongestionWindow& get_window() const { return window_; }
+
+  // The window has shrunk, and a whole request of the largest size waits for it.
+  bool is_congested() const {
+    return sender_.get_unsent_bulk_bytes() >= kChunkBytes &&
+           window_.get_bytes() < CongestionWindow::kInitialBytes;
+  }
 
   // The server is late because the path passes only packets that are too small for data.
   bool is_blocked() const { return mtu_.is_blocked(); }
@@ -99,7 +107,7 @@ class ClientConnection final : public Connection {
 
   Client& client_;
   ConnectionObserver& observer_;
-  // By Urgency: the unanswered requests, and the silence that about 2% of the waits exceed.
+  // By Urgency: the unanswered requests, and the silence that 0.5% of the waits exceed.
   std::array<std::uint32_t, 2> unanswered_counts_{};
   std::array<Duration, 2> timeouts_{};
   TimePoint deadline_ = kNever;  // timer_ may be scheduled earlier.
@@ -109,11 +117,14 @@ class ClientConnection final : public Connection {
   std::uint32_t credit_bytes_ = CongestionWindow::kInitialBytes;
   std::uint16_t server_status_ = 0;
   std::uint8_t timeout_count_ = 0;  // Since the last packet.
+  std::uint8_t recent_silence_count_ = 0;
+  std::uint8_t recent_loss_count_ = 0;  // Packets that have shown a loss, less those that have not.
   // By Urgency: the probes that have found nothing missing since the last request or reply.
   std::array<std::uint8_t, 2> backoff_counts_{};
   bool is_established_ = false;
   bool awaits_probe_answer_ = false;
   bool has_deferred_timeout_ = false;
+  bool has_used_half_timeout_ = false;  // A packet since the last sweep has.
   // kUnknownConnection has answered the last timeout's probe, and that of the timeout before it.
   bool is_last_probe_refused_ = false;
   bool was_probe_refused_ = false;

@@ -47,9 +47,9 @@ void CongestionWindow::finish_round(Duration last_sample, TimePoint now) {
   if (was_full_) {
     check_starvation(now);
     full_time_ = now;
-  } else if (window_bytes_ != kInitialBytes && now > full_time_ + kSweepInterval) {
+  } else if (window_bytes_ != initial_bytes_ && now > full_time_ + kSweepInterval) {
     // Connections that have each filled the path at different times may all resume at once.
-    window_bytes_ = std::min(window_bytes_ + (is_congested ? 0 : kBytesMin), kInitialBytes);
+    window_bytes_ = std::min(window_bytes_ + (is_congested ? 0 : kBytesMin), initial_bytes_);
     is_in_slow_start_ = true;
   }
   round_start_ = now;

@@ -18,6 +18,9 @@ class CongestionWindow {
   // The queue that bulk traffic may keep in a short path, and that prompt messages thus wait in.
   static constexpr Duration kTargetDelayMin = 250us;
 
+  explicit CongestionWindow(std::uint32_t initial_bytes = kInitialBytes)
+      : window_bytes_(initial_bytes), initial_bytes_(initial_bytes) {}
+
   std::uint32_t get_bytes() const {
     return drain_round_count_ > 0 ? window_bytes_ / 4 : window_bytes_;
   }
@@ -49,7 +52,8 @@ class CongestionWindow {
   Duration round_minimum_ = Duration::max();
   Duration round_sum_{};
   std::uint32_t sample_count_ = 0;
-  std::uint32_t window_bytes_ = kInitialBytes;
+  std::uint32_t window_bytes_;
+  std::uint32_t initial_bytes_;
   std::uint32_t delivered_packet_count_ = 0;  // In this round.
   std::uint32_t lost_packet_count_ = 0;
   bool was_full_ = false;

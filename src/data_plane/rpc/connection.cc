@@ -67,7 +67,8 @@ ReceiveResult Connection::receive_packet(const PacketHeader& header, Bytes packe
     return ReceiveResult::kReplayed;
   }
 
-  Arrival arrival{header, source, /*is_newest=*/number >= received_packets_.get_end()};
+  Arrival arrival{header, source, /*is_newest=*/number >= received_packets_.get_end(),
+                  /*follows_gap=*/number > received_packets_.get_end()};
   Bytes body = packet.subspan(sizeof(header), packet.size() - sizeof(header) - sizeof(Tag));
   const std::uint64_t tracked_from = expand_number(header.tracked_from, number);
   if (tracked_from > number || !read_acknowledgment(header, body, arrival.ack)) {

@@ -31,7 +31,7 @@ class Connection : private MessageReceiver::Sink, public ListNode<OutputTag> {
     const PacketHeader& header;
     const Path& source;
     bool is_newest = false;
-
+    bool follows_gap = false;
     MessageSender::AckResult ack;
   };
 

@@ -13,6 +13,14 @@ namespace {
 // once.
 constexpr std::uint32_t kStalledRoundCount = 2;
 constexpr std::uint32_t kFailedRoundCount = 4;
+constexpr Duration kGraceTimeMax = 8 * ClientConnection::kTimeoutMin;
+
+// Most silences end soon after the timeout, and then need no probes of the others. Those of a busy
+// server are frequent, and the probes of all its clients would overload the others too.
+Duration get_grace_time(const ClientConnection& suspect) {
+  const Duration time = suspect.get_timeout() / 4;
+  return std::max(time, std::min(time * (1 << suspect.get_recent_silence_count()), kGraceTimeMax));
+}
 
 // Returns the time in which `suspect` and the quickest quorum of the others usually answer.
 Duration get_round_timeout(const ClientConnection& suspect,
@@ -54,20 +62,27 @@ TimePoint FailureDetector::update_member(std::size_t index,
     return member != nullptr && member != suspect &&
            member->get_answered_probe_time(suspect->is_blocked()) >= suspicion.round_start;
   };
-  const TimePoint round_end = suspicion.round_start + suspicion.round_length;
-  const bool is_new = suspicion.late_since != suspect->get_late_since();
-  if (is_new) suspicion = {suspect->get_late_since(), now};
+  if (suspicion.late_since != suspect->get_late_since()) {
+    suspicion = {
+        .late_since = suspect->get_late_since(),
+        .round_start = std::max(now, suspect->get_late_since() + get_grace_time(*suspect))};
+  }
   const auto is_timely = [](const ClientConnection* member) {
     return member != nullptr && !member->is_late();
   };
-  suspicion.has_quorum =
+  const bool has_quorum =
       std::cmp_greater_equal(std::ranges::count_if(members, is_timely), quorum_count);
-  if (get_verdict(index) == Verdict::kFailed) {
-    return kNever;
-  } else if (!is_new && now < round_end) {
+  // The end of an outage starts the rounds anew.
+  if (!std::exchange(suspicion.has_quorum, has_quorum) && has_quorum) {
+    suspicion.round_start = std::max(suspicion.round_start, now);
+    suspicion.round_length = {};
+  }
+  if (get_verdict(index) == Verdict::kFailed) return kNever;
+  if (const TimePoint round_end = suspicion.round_start + suspicion.round_length; now < round_end)
     return round_end;
-  } else if (!is_new &&
-             std::cmp_greater_equal(std::ranges::count_if(members, has_answered), quorum_count)) {
+  if (suspicion.round_length == Duration{}) {
+    suspicion.round_start = now;
+  } else if (std::cmp_greater_equal(std::ranges::count_if(members, has_answered), quorum_count)) {
     if (!suspicion.is_round_overdue) {
       ++suspicion.missed_round_count;
       suspicion.missed_time += suspicion.round_length;
@@ -79,14 +94,16 @@ TimePoint FailureDetector::update_member(std::size_t index,
     suspicion.round_start = now;
   }
   suspicion.is_round_overdue = suspicion.round_start < now;
+  if (suspicion.is_round_overdue && now < suspicion.probe_time) return suspicion.probe_time;
   suspicion.round_length =
-      std::max(suspicion.round_length, 2 * get_round_timeout(*suspect, members, quorum_count));
+      std::max(suspicion.round_length, get_round_timeout(*suspect, members, quorum_count));
   // The suspect is probed too, because its own timer may have backed off during an outage.
   for (ClientConnection* const member : members) {
     if (member != nullptr && !has_answered(member)) member->request_probe(suspect->is_blocked());
   }
-  return now +
-         std::max(suspicion.round_length, std::min(now - suspicion.round_start, kSweepInterval));
+  suspicion.probe_time =
+      now + std::max(suspicion.round_length, std::min(now - suspicion.round_start, kSweepInterval));
+  return suspicion.probe_time;
 }
 
 Verdict FailureDetector::get_verdict(std::size_t member_index) const {

@@ -39,6 +39,7 @@ class FailureDetector {
   struct Suspicion {
     TimePoint late_since = kNever;
     TimePoint round_start;
+    TimePoint probe_time;  // Of the next repetition within the round.
     Duration round_length{};
     Duration missed_time{};
     std::uint32_t missed_round_count = 0;

@@ -32,7 +32,9 @@ Multiplexer::Port::Port(Multiplexer& owner, std::unique_ptr<io::PacketPort> pack
 // so the requests of the last batch first get some time to finish.
 void Multiplexer::Port::on_readable() {
   CoreScheduler& scheduler = multiplexer.scheduler_;
-  if (scheduler.get_time() >= receive_time + CoreScheduler::kStepCost) {
+  // The requests of a burst that are still to be sent are more urgent than its first replies.
+  const int step_count = scheduler.get_bursts().get_burst_count() > 0 ? 4 : 1;
+  if (scheduler.get_time() >= receive_time + step_count * CoreScheduler::kStepCost) {
     scheduler.schedule(receive_job, qos::Priority::kHighest);
   } else {
     scheduler.schedule(receive_job, qos::Priority::kLowestTier, CoreScheduler::kStepCost);

@@ -22,9 +22,9 @@ class PathMtu {
         ethernet_bytes_(std::min<std::size_t>(ethernet_bytes, local_bytes_max_)) {}
 
   std::size_t get_packet_bytes() const { return packet_bytes_; }
-  // They descend. The largest is repeated, so that one loss does not cost the size until next time.
+  // They ascend. The largest is repeated, so that one loss does not cost the size until next time.
   std::array<std::size_t, 4> get_probe_sizes() const {
-    return {local_bytes_max_, local_bytes_max_, ethernet_bytes_, kBasePacketBytes};
+    return {kBasePacketBytes, ethernet_bytes_, local_bytes_max_, local_bytes_max_};
   }
   bool needs_probes() const {
     return packet_bytes_ < local_bytes_max_ || get_loss_streak() >= kLossStreakMax;

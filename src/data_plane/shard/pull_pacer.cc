@@ -31,13 +31,20 @@ void PullPacer::enqueue(Pull& pull, std::uint32_t block_count) {
   schedule_next_pull();
 }
 
+// A bulk pull can wait long for the network's window, so it counts only once it has arrived.
 void PullPacer::record_reply(Pull& pull) {
+  if (pull.source_ != nullptr && !pull.is_reserved_)
+    reservation_meter_.record_request(pull.paced_block_count_, busy_start_, timers_.get_time());
+  end_reservation(pull);
+}
+
+void PullPacer::end_reservation(Pull& pull) {
   if (std::exchange(pull.is_reserved_, false))
     pull.source_->reserved_block_count -= pull.paced_block_count_;
 }
 
 void PullPacer::release(Pull& pull) {
-  record_reply(pull);
+  end_reservation(pull);
   pull.unlink();
   if (Source* const source = std::exchange(pull.source_, nullptr)) {
     outstanding_block_count_ -= pull.paced_block_count_;
@@ -74,15 +81,15 @@ void PullPacer::send_pull(Pull& pull, Source& source) {
   if (outstanding_block_count_ == 0) busy_start_ = now;
   const std::uint64_t reserved_block_count_max =
       reservation_iops_ * (pull.get_base_round_trip() + kCredit) / 1s;
-  pull.is_reserved_ =
-      reservation_meter_.is_due(now) && source.reserved_block_count <= reserved_block_count_max;
+  pull.is_reserved_ = reservation_meter_.get_due_time() <= now &&
+                      source.reserved_block_count <= reserved_block_count_max;
   if (pull.is_reserved_) {
     pull.paced_block_count_ = std::min<std::uint64_t>(
         pull.paced_block_count_,
         std::max<std::uint64_t>(reserved_block_count_max / 4, kReservedPullBlockCountMin));
     source.reserved_block_count += pull.paced_block_count_;
+    reservation_meter_.record_request(pull.paced_block_count_, busy_start_, now);
   }
-  reservation_meter_.record_request(pull.paced_block_count_, busy_start_, now);
   pull.source_ = &source;
   source.outstanding_block_count += pull.paced_block_count_;
   outstanding_block_count_ += pull.paced_block_count_;

@@ -64,6 +64,7 @@ class PullPacer {
     IntrusiveList<Pull, Pull> deferred;  // They wait for the end of an outstanding one.
   };
 
+  static void end_reservation(Pull& pull);
   void schedule_next_pull();
   void send_next_pull();
   void send_pull(Pull& pull, Source& source);

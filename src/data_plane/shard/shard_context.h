@@ -24,9 +24,10 @@ struct ShardContext {
         buffer_pool(shard_buffer_pool),
         dispatcher(store, core, options.cost_model),
         members(store, dispatcher.get_scheduler(), timers, options.cost_model),
-        peer_pool(
-            network, core, buffer_pool,
-            {.random_seed = to_integer(store.get_store_id()), .ping_timeout = kPeerPingTimeout}) {}
+        peer_pool(network, core, buffer_pool,
+                  {.random_seed = to_integer(store.get_store_id()),
+                   .ping_timeout = kPeerPingTimeout,
+                   .initial_window_bytes = rpc::CongestionWindow::kBytesMin}) {}
 
   // Returns the cost of reading the blocks of `read`: one device request for each contiguous run.
   Duration get_read_cost(const store::ReadOperation& read) const {

@@ -126,15 +126,25 @@ Health Channel::get_health() const {
   if (connection_->is_unreachable() && !is_being_judged) return Health::kUnreachable;
   if (rpc.is_late() && verdict_ == kFailed) return Health::kSilent;
   if ((rpc.get_server_status() & wire::kStatusHungMedia) != 0) return Health::kHungMedia;
-  if (!rpc.is_late()) return connection_->is_resuming() ? Health::kLate : Health::kGood;
+  if (!rpc.is_late()) return Health::kGood;
   const bool is_stalled =
-      verdict_ == kStalled || (verdict_ == kLate && connection_->stalls_often());
+      verdict_ == kStalled || (verdict_ == kLate && connection_->is_stall_likely());
   return is_stalled ? Health::kStalled : Health::kLate;
+}
+
+bool Channel::is_congested() const {
+  return used_credit_ >= wire::kCreditWindowMin && connection_->rpc.is_congested();
 }
 
 std::uint32_t Channel::get_path_credit() const {
   const double block_count = target_.capability.qos.reservation_iops * (get_round_trip() / 1.0s);
   return std::min<double>(block_count, wire::kPathCreditMax);
+}
+
+bool Channel::has_overtaken(const Channel& other) const {
+  const rpc::ClientConnection* const suspect = other.get_connection();
+  return suspect == nullptr || !suspect->is_late() || other.connection_->is_stall_likely() ||
+         connection_->rpc.get_answered_probe_time(/*is_padded=*/false) >= suspect->get_late_since();
 }
 
 bool Channel::is_slow() const {
@@ -143,6 +153,10 @@ bool Channel::is_slow() const {
 
 Duration Channel::get_round_trip() const {
   return is_open_ ? connection_->rpc.get_window().get_round_trip() : Duration{};
+}
+
+Duration Channel::get_timeout() const {
+  return connection_ == nullptr ? Duration{} : connection_->rpc.get_timeout();
 }
 
 Duration Channel::get_base_round_trip() const {
@@ -170,6 +184,9 @@ void Channel::transmit(wire::FrameHeader header, std::initializer_list<Bytes> bo
        urgency == rpc::Urgency::kBulk ? std::min<Duration>(header.slack_us * 1us, kSlackMax)
                                       : 0us});
   if (has_order) last_ordered_request_ = message_id;
+  // The start of this silence was not reported to a channel without requests.
+  if (connection_->rpc.is_late() && verdict_ == rpc::Verdict::kGood && is_open_)
+    observer_.on_health_change();
   if (header.type == wire::MessageType::kOpen) last_open_request_ = message_id;
 }
 

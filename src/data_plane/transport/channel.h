@@ -57,21 +57,32 @@ class Channel : public ListNode<Channel> {
   // The holder's rpc::FailureDetector judges the connections of its members.
   rpc::ClientConnection* get_connection() const;
   void set_verdict(rpc::Verdict verdict);
+  // Whether this shard has answered a probe that was sent during any present silence of `other`,
+  // or that silence is a stall anyway.
+  bool has_overtaken(const Channel& other) const;
   // Whether the shard reports slow media or a throttled CPU.
   bool is_slow() const;
   Duration get_round_trip() const;
   // Like get_round_trip, but without any queue.
   Duration get_base_round_trip() const;
+  // Returns the silence after which a prompt request makes the member late.
+  Duration get_timeout() const;
   // Returns how long the device takes for a conforming read, or zero without a recent sample.
   Duration get_media_time() const;
   void record_media_time(Duration sample);
   std::uint32_t get_used_credit() const { return used_credit_; }
   // Returns the blocks that have recently waited in the shard's scheduler, for all its clients.
   std::uint32_t get_shard_backlog() const;
-  bool has_credit() const {
-    return is_open_ &&
-           (used_credit_ < credit_window_ || used_credit_ < credit_window_ + get_path_credit());
+  // Bulk requests that wait for the network's window may hold all credit, so a request within the
+  // reservation has some more.
+  bool has_credit(bool is_reserved = false) const {
+    const std::uint32_t window = credit_window_ + (is_reserved ? kChunkBlockCount : 0);
+    return is_open_ && (used_credit_ < window || used_credit_ < window + get_path_credit());
   }
+
+  // A further bulk write would only wait for the network's window, and the next prompt one would
+  // take it past that window. A reply of this channel is then still due.
+  bool is_congested() const;
 
   // Requires is_open(). The caller checks has_credit() before a request that moves data.
   // `data` must not change afterwards.

@@ -12,6 +12,7 @@ class ConnectionPool {
   struct Options {
     std::uint64_t random_seed = 0;
     Duration ping_timeout{};
+    std::uint32_t initial_window_bytes = rpc::CongestionWindow::kInitialBytes;
     // See client::EngineOptions for the rest.
     bool skips_backoff = false;
     void (*on_version_mismatch)(const Endpoint& shard, const rpc::Offer& offer) = nullptr;
@@ -23,8 +24,9 @@ class ConnectionPool {
       : scheduler_(scheduler),
         timers_(scheduler.get_timers()),
         options_(options),
-        random_(options.random_seed),
-        client_(scheduler, buffers, network, {options.random_seed, make_offer()}) {}
+        random_(std::mt19937_64{options.random_seed}()),
+        client_(scheduler, buffers, network,
+                {options.random_seed, make_offer(), options.initial_window_bytes}) {}
 
   ShardConnection& get_connection(const Endpoint& endpoint) {
     return connections_.try_emplace(endpoint, *this, endpoint).first->second;

@@ -11,7 +11,8 @@ constexpr Duration kLinger = 2s;
 constexpr Duration kBacklogLifetime = 10ms;
 constexpr Duration kMediaTimeLifetime = rpc::kSweepInterval;
 constexpr Duration kUnreachableTime = 3s;
-// A shard that resumes is avoided for this fraction of its stall.
+// A shard that resumes has the requests of all its clients in its socket, and reports none of
+// them. It counts as backlogged for this fraction of its stall.
 constexpr int kResumptionDivisor = 8;
 
 }  // namespace
@@ -48,17 +49,14 @@ std::uint32_t ShardConnection::register_channel(Channel& channel) {
   return last_channel_id_;
 }
 
-bool ShardConnection::is_resuming() const {
-  return pool_.get_timers().get_time() < resumption_end_;
-}
-
-bool ShardConnection::stalls_often() const {
-  return rpc.get_late_since() < stall_ends_.front() + rpc::kSweepInterval;
+bool ShardConnection::is_stall_likely() const {
+  return stall_start_ != kNever || rpc.get_late_since() < stall_ends_.front() + rpc::kSweepInterval;
 }
 
 std::uint32_t ShardConnection::get_backlog() const {
-  return pool_.get_timers().get_time() < backlog_time_ + kBacklogLifetime ? backlog_block_count_
-                                                                          : 0;
+  const TimePoint now = pool_.get_timers().get_time();
+  if (now < resumption_end_) return UINT16_MAX;
+  return now < backlog_expiry_ ? backlog_block_count_ : 0;
 }
 
 Duration ShardConnection::get_media_time() const {
@@ -82,7 +80,7 @@ void ShardConnection::on_reply(const rpc::Message& reply) {
   const auto frame = parse_frame(reply);
   if (!frame) return rpc.report_violation();
   backlog_block_count_ = frame->header.shard_times.backlog_block_count;
-  backlog_time_ = pool_.get_timers().get_time();
+  backlog_expiry_ = pool_.get_timers().get_time() + kBacklogLifetime;
   // The replies to a channel that has been closed or reset are dropped.
   const auto entry = channels_by_id_.find(frame->header.channel_id);
   if (entry != channels_by_id_.end() && !entry->second->handle_reply(*frame))

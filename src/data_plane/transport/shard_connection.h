@@ -21,10 +21,8 @@ class ShardConnection final : private rpc::ConnectionObserver {
   bool is_unreachable() const { return is_unreachable_; }
   // A FailureDetector has found that the present silence is the shard's, and not this host's.
   void record_stall() { stall_start_ = rpc.get_late_since(); }
-  // The shard answers again after such a stall, and is probably working off its backlog.
-  bool is_resuming() const;
-  // The last two such stalls were recent, so a silence is probably another one.
-  bool stalls_often() const;
+  // The present silence has been found to be such a stall, or closely follows two of them.
+  bool is_stall_likely() const;
   std::uint32_t get_backlog() const;
   Duration get_media_time() const;
   void record_media_time(Duration sample);
@@ -45,10 +43,10 @@ class ShardConnection final : private rpc::ConnectionObserver {
   absl::flat_hash_map<std::uint32_t, Channel*> channels_by_id_;
   std::uint32_t last_channel_id_ = 0;
   std::uint32_t backlog_block_count_ = 0;
-  TimePoint backlog_time_;
+  TimePoint backlog_expiry_;
   Duration media_time_{};
   TimePoint media_time_expiry_;
-  TimePoint resumption_end_ = kImmediately;
+  TimePoint resumption_end_;
   TimePoint stall_start_ = kNever;
   std::array<TimePoint, 2> stall_ends_{kImmediately, kImmediately};  // The latest is last.
   std::uint16_t server_status_ = 0;

@@ -88,6 +88,7 @@ TEST_P(AccountingTest, NamesSlowMediaAndReportsOneIntervalUntilTheNextRequest) {
   TestClient writer{cluster, TestCluster::make_lease(1)};
   writer.run(Operation::kWrite, 0, kBlockBytes, 1);
   TestClient client{cluster, TestCluster::make_lease(1, {}, LeaseEpoch{2})};
+  cluster.network.set_options({.latency = {.outlier_probability = 0}});
   cluster.loop.run_for(3s);
   for (std::uint32_t index = 0; index < 3; ++index) {
     cluster.get_node(index).device.set_options({.latency = kSlow});

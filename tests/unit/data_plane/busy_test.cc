@@ -301,7 +301,7 @@ TEST(BusyTest, LimitReturnsGraduallyAfterABacklogHasDrained) {
   TimePoint now;
   const auto complete_requests = [&](std::uint32_t backlog, Duration latency, Duration duration) {
     for (const TimePoint end = now + duration; now < end; now += 100us) {
-      limit.record_completion({.found_backlog = {backlog, backlog}, .arrival_time = now - latency},
+      limit.record_completion({.found_block_count = backlog, .arrival_time = now - latency},
                               {backlog, backlog, latency}, now);
     }
   };

@@ -82,6 +82,11 @@ TEST_F(LateReplicaTest, SecondReplyToAHedgedReadCompletesNoOtherRead) {
   ASSERT_EQ(client_.run(Operation::kWrite, kBlockBytes, kBlockBytes, 99).code, StatusCode::kOk);
   cluster_.network.set_options({.latency = {.outlier_probability = 0.01, .outlier_maximum = 5ms}});
   for (int index = 0; index < 5000; ++index) {
+    if (index % 100 == 0) {
+      const std::uint32_t node_index = index / 100 % 2;
+      set_paused(node_index, true);
+      cluster_.loop.schedule(5ms, [=, this] { set_paused(node_index, false); });
+    }
     const bool is_first_block = index % 3 == 0;
     const TestRequest& read =
         client_.run(Operation::kRead, is_first_block ? 0 : kBlockBytes, kBlockBytes);
@@ -105,6 +110,7 @@ TEST_F(LateReplicaTest, PausedClientHedgesNothing) {
 
 TEST_F(LateReplicaTest, SlowNetworkCausesFewExtraPackets) {
   constexpr int kReadCount = 5000;
+  cluster_.loop.run_for(2s);  // The search for the MTU ends.
   cluster_.network.set_options({.latency = {1ms, 2ms, 0}, .split_probability = 0});
   const std::uint64_t packet_count = cluster_.network.get_packet_count();
   run_requests(Operation::kRead, kReadCount);
@@ -185,9 +191,15 @@ TEST_F(LateReplicaTest, ReplicaBehindASlowLinkStaysInThePair) {
 
 TEST_F(LateReplicaTest, BypassLeavesAStalledWitnessOnceTheReplicaAnswers) {
   set_paused(0, true);
+  const TimePoint start_time = cluster_.loop.get_time();
+  ASSERT_TRUE(client_.submit(Operation::kWrite, 0, kBlockBytes, ++fill_).is_ok());
+  ASSERT_TRUE(cluster_.loop.run_until([&] { return get_statistics().bypass_count > 0; }, 4ms));
   set_paused(2, true);
-  cluster_.loop.schedule(4ms, [this] { set_paused(0, false); });
-  EXPECT_LT(run_requests(Operation::kWrite, 5), 10ms);
+  cluster_.loop.run_for(start_time + 4ms - cluster_.loop.get_time());
+  set_paused(0, false);
+  client_.wait_for_requests();
+  EXPECT_LT(cluster_.loop.get_time() - start_time, 10ms);
+  EXPECT_LT(run_requests(Operation::kWrite, 4), 10ms);
   EXPECT_EQ(get_statistics().bypass_count, 1);
   set_paused(2, false);
   expect_last_write_on_first_replica();

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known_issue.h"
 #include "unit/data_plane/loaded_volume.h"
 
 namespace keel::data_plane_test {
@@ -69,8 +68,7 @@ TEST_F(ManyConnectionsTest, ClientsWithFewRequestsKeepTheirBudgetWhenANodeIsKill
   add_volumes(40, /*reservation_iops=*/200, /*p99_budget=*/5ms);
   const auto result = run_kill({.rate_iops = 100});
   ASSERT_GT(result.write_latencies.size(), 3500);
-  test::expect_known_issue(
-      [&] { EXPECT_LE(get_quantile(result.write_latencies, 0.99) / 1us, 5000); });
+  EXPECT_LE(get_quantile(result.write_latencies, 0.99) / 1us, 5000);
 }
 
 }  // namespace

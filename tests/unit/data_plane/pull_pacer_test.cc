@@ -85,6 +85,7 @@ class LinkSource {
     Duration get_base_round_trip() const override { return 200us; }
     const Endpoint& get_source() const override { return source.endpoint_; }
     void handle_reply() {
+      source.pacer_.record_reply(*this);
       source.pacer_.release(*this);
       source.pacer_.enqueue(*this, kPullBlockCount);
     }

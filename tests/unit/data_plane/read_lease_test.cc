@@ -13,7 +13,7 @@ namespace {
 double measure_extra_packets(std::uint32_t stripe_count, double read_fraction) {
   constexpr int kRequestCount = 2000;
   TestCluster cluster;
-  cluster.network.set_options({.split_probability = 0});
+  cluster.network.set_options({.latency = {.outlier_probability = 0}});
   TestClient client{cluster, TestCluster::make_lease(stripe_count)};
   simulation::Random random{1};
   std::mt19937_64 arrivals{random.draw()};

@@ -172,17 +172,13 @@ TEST_F(SaturatedLinkTest, RecoveryGetsItsReservationBesideImportsOnAGigabitLink)
   EXPECT_GE(measure_recovery_iops(3000, /*import_count=*/6), 3000);
 }
 
-// A pull takes over 100 ms.
 TEST_F(SaturatedLinkTest, RecoveryGetsItsReservationBehindTheQueueOfManyImports) {
   const std::uint64_t iops = measure_recovery_iops(1500, /*import_count=*/24);
   EXPECT_GE(iops, 1500);
 }
 
-// Each of the two syncs has at most 128 blocks in flight.
 TEST_F(SaturatedLinkTest, RecoveryGetsALargeReservationBehindTheQueueOfManyImports) {
-  const std::uint64_t iops = measure_recovery_iops(3000, /*import_count=*/24);
-  EXPECT_GE(iops, 1000);
-  test::expect_known_issue([&] { EXPECT_GE(iops, 3000); });
+  EXPECT_GE(measure_recovery_iops(3000, /*import_count=*/24), 3000);
 }
 
 // The requests that make up for the stall exceed the arrival curve, and are bulk.
@@ -254,7 +250,6 @@ TEST_F(SaturatedLinkTest, ReadsKeepTheirBudgetWhenALinkBecomesSlow) {
 // A degraded stripe cannot bypass a member, so each silence that counts is a failover.
 TEST_F(SaturatedLinkTest, FewDegradedStripesFailOverWhenAllShardsSuddenlyAnswerLate) {
   restart_node_under_load(/*link_bytes_per_second=*/0, /*warm_up=*/1s);
-  cluster_.loop.run_for(500ms);  // The holders have yet to reconnect.
   const int degraded_count = count_degraded_stripes();
   const std::uint64_t initial_count = count_failovers();
   cluster_.network.set_options({.latency = {50ms, 60ms, 0}});

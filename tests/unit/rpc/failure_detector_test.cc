@@ -157,7 +157,7 @@ TEST_F(FailureDetectorTest, NoMemberIsLeftWithoutAQuorum) {
   EXPECT_EQ(get_worst_verdict(), Verdict::kLate);
   servers[1].process.set_paused(false);
   EXPECT_TRUE(wait_for_verdict(0, Verdict::kFailed, 2 * kFailureTimeout));
-  EXPECT_EQ(worst_verdicts[1], Verdict::kLate);
+  EXPECT_THAT(worst_verdicts[1], testing::AnyOf(Verdict::kUnknown, Verdict::kLate));
 }
 
 }  // namespace
