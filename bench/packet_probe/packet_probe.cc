@@ -129,8 +129,8 @@ void run_clients(Run& run, std::size_t port_count, std::size_t depth, unsigned s
   std::uint64_t reply_count = 0;
   std::vector<Client> clients(port_count);
   for (Client& client : clients) {
-    client.port = reactor.open_packet_port(
-        run.server.is_ipv4() ? kAnyIpv4Endpoint : kAnyIpv6Endpoint, io::Fragmentation::kForbidden);
+    client.port =
+        reactor.open_packet_port(run.server.is_ipv4() ? kAnyIpv4Endpoint : kAnyIpv6Endpoint);
     client.server = run.server;
     client.reply_count = &reply_count;
     client.port->set_observer(client);
@@ -168,9 +168,8 @@ nlohmann::json measure_rate(const node::NodeConfig& config, const std::vector<un
   media->blocks.fill({});
   const TimePoint start_time = BootClock::now() + kWarmUpTime;
   Run run{shard.endpoint, 0, flushes_each_reply, start_time, start_time + duration};
-  run.packet_bytes_max = reactor::Reactor{}
-                             .open_packet_port(kAnyIpv4Endpoint, io::Fragmentation::kForbidden)
-                             ->get_packet_bytes_max(shard.endpoint);
+  run.packet_bytes_max =
+      reactor::Reactor{}.open_packet_port(kAnyIpv4Endpoint)->get_packet_bytes_max(shard.endpoint);
 
   Duration busy_time{};
   std::promise<void> is_listening;
@@ -179,7 +178,7 @@ nlohmann::json measure_rate(const node::NodeConfig& config, const std::vector<un
     networks.front().enter_namespace();
     reactor::Reactor reactor;
     const auto listener = networks.front().listen(reactor, shard.endpoint);
-    const auto port = listener->open_packet_port(io::Fragmentation::kForbidden);
+    const auto port = listener->open_packet_port();
     KEEL_ASSERT(port != nullptr);
     const Server server{*port, run, *media};
     is_listening.set_value();

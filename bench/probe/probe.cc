@@ -14,6 +14,7 @@
 #include "common/base/assert.h"
 #include "common/base/checksum.h"
 #include "common/base/geometry.h"
+#include "common/base/time.h"
 #include "common/reactor/socket_setup.h"
 #include "common/reactor/thread.h"
 #include "data_plane/client/block_cipher.h"

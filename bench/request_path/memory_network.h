@@ -165,7 +165,7 @@ class MemoryListener final : public io::Listener {
     sockets_.pop_front();
     return socket;
   }
-  std::unique_ptr<io::PacketPort> open_packet_port(io::Fragmentation /*fragmentation*/) override {
+  std::unique_ptr<io::PacketPort> open_packet_port() override {
     return std::make_unique<MemoryPort>(switch_, make_endpoint(port_));
   }
 
@@ -191,8 +191,7 @@ class MemoryNetwork final : public io::Network {
         ->add_connection(std::make_unique<MemorySocket>(requests, replies));
     return std::make_unique<MemorySocket>(replies, requests);
   }
-  std::unique_ptr<io::PacketPort> open_packet_port(const Endpoint& /*endpoint*/,
-                                                   io::Fragmentation /*fragmentation*/) override {
+  std::unique_ptr<io::PacketPort> open_packet_port(const Endpoint& /*endpoint*/) override {
     return std::make_unique<MemoryPort>(switch_, make_endpoint(port_));
   }
 

@@ -151,12 +151,11 @@ struct BareProtocol {
   class Server {
    public:
     Server(TimedCore& core, std::unique_ptr<io::Listener> listener, const Workload& workload)
-        : end_(core, listener->open_packet_port(io::Fragmentation::kForbidden),
-               [this, &core, &workload](const Endpoint& source) {
-                 const Buffer data = fill_buffer(core.buffers, workload.block_count);
-                 workload.is_write ? end_.send_message(source, {})
-                                   : end_.send_message(source, data);
-               }) {}
+        : end_(
+              core, listener->open_packet_port(), [this, &core, &workload](const Endpoint& source) {
+                const Buffer data = fill_buffer(core.buffers, workload.block_count);
+                workload.is_write ? end_.send_message(source, {}) : end_.send_message(source, data);
+              }) {}
 
    private:
     End end_;
@@ -167,7 +166,7 @@ struct BareProtocol {
     Client(TimedCore& core, const Endpoint& server, const Workload& /*workload*/,
            ReplyCallback& callback)
         : server_(server),
-          end_(core, core.open_packet_port(kAnyIpv4Endpoint, io::Fragmentation::kForbidden),
+          end_(core, core.open_packet_port(kAnyIpv4Endpoint),
                [&callback](const Endpoint& /*source*/) { callback(); }) {}
 
     void send_request(std::size_t /*peer_index*/, const Buffer& data) {

@@ -21,9 +21,8 @@ class TimedCore final : public io::Network, private io::Poller {
   std::unique_ptr<io::Socket> connect(const Endpoint& endpoint) override {
     return reactor.connect(endpoint);
   }
-  std::unique_ptr<io::PacketPort> open_packet_port(const Endpoint& endpoint,
-                                                   io::Fragmentation fragmentation) override {
-    return std::make_unique<Port>(*this, reactor.open_packet_port(endpoint, fragmentation));
+  std::unique_ptr<io::PacketPort> open_packet_port(const Endpoint& endpoint) override {
+    return std::make_unique<Port>(*this, reactor.open_packet_port(endpoint));
   }
   reactor::TcpListener listen() {
     reactor::TcpListener result = reactor.listen_tcp(parse_endpoint("127.0.0.1:0"));
@@ -81,8 +80,8 @@ class TimedCore final : public io::Network, private io::Poller {
 
     void set_observer(io::SocketObserver& observer) override { listener_->set_observer(observer); }
     std::unique_ptr<io::Socket> accept() override { return listener_->accept(); }
-    std::unique_ptr<io::PacketPort> open_packet_port(io::Fragmentation fragmentation) override {
-      return std::make_unique<Port>(core_, listener_->open_packet_port(fragmentation));
+    std::unique_ptr<io::PacketPort> open_packet_port() override {
+      return std::make_unique<Port>(core_, listener_->open_packet_port());
     }
 
    private:

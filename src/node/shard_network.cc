@@ -26,8 +26,8 @@ class XdpListener final : public io::Listener {
     tcp_.listener->set_observer(observer);
   }
   std::unique_ptr<io::Socket> accept() override { return tcp_.listener->accept(); }
-  std::unique_ptr<io::PacketPort> open_packet_port(io::Fragmentation fragmentation) override {
-    return xdp::open_xdp_port(epoll_, program_, socket_, tcp_.endpoint, fragmentation);
+  std::unique_ptr<io::PacketPort> open_packet_port() override {
+    return xdp::open_xdp_port(epoll_, program_, socket_, tcp_.endpoint);
   }
 
  private:

@@ -65,9 +65,7 @@ class Listener {
   // Returns null if no connection is pending.
   virtual std::unique_ptr<Socket> accept() = 0;
   // Returns a UDP port with the listener's address and port, or null if there can be none.
-  virtual std::unique_ptr<PacketPort> open_packet_port(Fragmentation /*fragmentation*/) {
-    return nullptr;
-  }
+  virtual std::unique_ptr<PacketPort> open_packet_port() { return nullptr; }
 };
 
 class Network {
@@ -77,8 +75,7 @@ class Network {
   // Starts to connect and never returns null. A failure makes the socket readable and closed.
   virtual std::unique_ptr<Socket> connect(const Endpoint& endpoint) = 0;
   // Returns null if no socket can be bound to `endpoint`.
-  virtual std::unique_ptr<PacketPort> open_packet_port(const Endpoint& endpoint,
-                                                       Fragmentation fragmentation) = 0;
+  virtual std::unique_ptr<PacketPort> open_packet_port(const Endpoint& endpoint) = 0;
 };
 
 }  // namespace keel::io

@@ -10,9 +10,6 @@
 
 namespace keel::io {
 
-// What happens to a packet that exceeds the MTU of a link: it is lost, or split into IP fragments.
-enum class Fragmentation { kForbidden, kAllowed };
-
 // The payload of one UDP datagram, of 1 to kPacketBytesMax bytes, at any alignment. The receiver
 // may modify it.
 struct ReceivedPacket {

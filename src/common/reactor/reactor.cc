@@ -52,9 +52,8 @@ std::unique_ptr<io::Socket> Reactor::connect(const Endpoint& endpoint) {
   return adopt_socket(start_tcp_connection(endpoint));
 }
 
-std::unique_ptr<io::PacketPort> Reactor::open_packet_port(const Endpoint& endpoint,
-                                                          io::Fragmentation fragmentation) {
-  return open_udp_port(epoll_, endpoint, fragmentation, /*is_server=*/false);
+std::unique_ptr<io::PacketPort> Reactor::open_packet_port(const Endpoint& endpoint) {
+  return open_udp_port(epoll_, endpoint, /*is_server=*/false);
 }
 
 TcpListener Reactor::listen_tcp(const Endpoint& endpoint) {

@@ -46,8 +46,7 @@ class Reactor final : public io::Network {
   void remove_poller(io::Poller& poller);
 
   std::unique_ptr<io::Socket> connect(const Endpoint& endpoint) override;
-  std::unique_ptr<io::PacketPort> open_packet_port(const Endpoint& endpoint,
-                                                   io::Fragmentation fragmentation) override;
+  std::unique_ptr<io::PacketPort> open_packet_port(const Endpoint& endpoint) override;
   TcpListener listen_tcp(const Endpoint& endpoint);
 
   // Moves a connection between reactors: release it on its thread, and adopt it on the other one.

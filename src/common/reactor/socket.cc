@@ -153,8 +153,8 @@ void StreamListener::log_accept_error(int error_number) {
        {"descriptor_limit", limit.rlim_cur}});
 }
 
-std::unique_ptr<io::PacketPort> StreamListener::open_packet_port(io::Fragmentation fragmentation) {
-  return open_udp_port(epoll_, get_local_endpoint(descriptor_), fragmentation, /*is_server=*/true);
+std::unique_ptr<io::PacketPort> StreamListener::open_packet_port() {
+  return open_udp_port(epoll_, get_local_endpoint(descriptor_), /*is_server=*/true);
 }
 
 void StreamListener::start_watching() {

@@ -48,7 +48,7 @@ class StreamListener final : public io::Listener {
 
   void set_observer(io::SocketObserver& observer) override;
   std::unique_ptr<io::Socket> accept() override;
-  std::unique_ptr<io::PacketPort> open_packet_port(io::Fragmentation fragmentation) override;
+  std::unique_ptr<io::PacketPort> open_packet_port() override;
 
  private:
   void start_watching();

@@ -38,11 +38,9 @@ void set_option(int descriptor, int level, int name, int value) {
 
 class UdpPort final : public io::PacketPort {
  public:
-  UdpPort(Epoll& epoll, FileDescriptor descriptor, io::Fragmentation fragmentation, bool is_server)
+  UdpPort(Epoll& epoll, FileDescriptor descriptor, bool is_server)
       : descriptor_(std::move(descriptor)),
         is_server_(is_server),
-        // The kernel refuses segments that exceed the MTU.
-        uses_gso_(fragmentation == io::Fragmentation::kForbidden),
         watch_(epoll, descriptor_.get(), [this](std::uint32_t) { observer_->on_readable(); }) {
     for (std::size_t index = 0; index < kBatchPacketCount; ++index) {
       Input& input = inputs_[index];
@@ -141,7 +139,7 @@ class UdpPort final : public io::PacketPort {
 
   bool can_append(const Output& output, std::size_t byte_count) const {
     const std::size_t output_bytes = output.buffer.iov_len;
-    return uses_gso_ && output.destination == destination_ && byte_count <= output.segment_bytes &&
+    return output.destination == destination_ && byte_count <= output.segment_bytes &&
            output_bytes < kSegmentCountMax * output.segment_bytes &&
            output_bytes % output.segment_bytes == 0 &&
            output_bytes + byte_count <= kMessageBytesMax;
@@ -191,7 +189,6 @@ class UdpPort final : public io::PacketPort {
 
   FileDescriptor descriptor_;
   const bool is_server_;
-  const bool uses_gso_;
   Endpoint destination_;  // Of the packet that start_packet has started.
   io::SocketObserver* observer_ = nullptr;
   // Only the pages that traffic has needed are resident.
@@ -211,7 +208,7 @@ class UdpPort final : public io::PacketPort {
 }  // namespace
 
 std::unique_ptr<io::PacketPort> open_udp_port(Epoll& epoll, const Endpoint& endpoint,
-                                              io::Fragmentation fragmentation, bool is_server) {
+                                              bool is_server) {
   const IpSocketAddress address = make_address(endpoint);
   FileDescriptor descriptor{
       socket(address.generic.sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
@@ -224,14 +221,12 @@ std::unique_ptr<io::PacketPort> open_udp_port(Epoll& epoll, const Endpoint& endp
   for (const int name : {SO_RCVBUF, SO_SNDBUF})
     set_option(descriptor.get(), SOL_SOCKET, name, kSocketBufferBytes);
   set_option(descriptor.get(), SOL_UDP, UDP_GRO, 1);
-  if (fragmentation == io::Fragmentation::kForbidden) {
-    // PROBE sets the DF bit and ignores ICMP, which anybody can forge. An IPv6 socket may also
-    // carry IPv4.
-    set_option(descriptor.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
-    if (!endpoint.is_ipv4())
-      set_option(descriptor.get(), IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE);
-  }
-  return std::make_unique<UdpPort>(epoll, std::move(descriptor), fragmentation, is_server);
+  // PROBE sets the DF bit and ignores ICMP, which anybody can forge. An IPv6 socket may also
+  // carry IPv4.
+  set_option(descriptor.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
+  if (!endpoint.is_ipv4())
+    set_option(descriptor.get(), IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE);
+  return std::make_unique<UdpPort>(epoll, std::move(descriptor), is_server);
 }
 
 }  // namespace keel::reactor

@@ -10,6 +10,6 @@ namespace keel::reactor {
 // Returns a port on a kernel UDP socket that is bound to `endpoint`, or null if that fails. A
 // server's socket has many senders, so it uses Watch::poll_directly.
 std::unique_ptr<io::PacketPort> open_udp_port(Epoll& epoll, const Endpoint& endpoint,
-                                              io::Fragmentation fragmentation, bool is_server);
+                                              bool is_server);
 
 }  // namespace keel::reactor

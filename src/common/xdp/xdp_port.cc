@@ -159,9 +159,8 @@ class XdpPort final : public io::PacketPort, private io::SocketObserver {
 }  // namespace
 
 std::unique_ptr<io::PacketPort> open_xdp_port(reactor::Epoll& epoll, const Program& program,
-                                              Socket& socket, const Endpoint& endpoint,
-                                              io::Fragmentation fragmentation) {
-  auto kernel_port = reactor::open_udp_port(epoll, endpoint, fragmentation, /*is_server=*/false);
+                                              Socket& socket, const Endpoint& endpoint) {
+  auto kernel_port = reactor::open_udp_port(epoll, endpoint, /*is_server=*/false);
   if (!kernel_port) return nullptr;
   return std::make_unique<XdpPort>(epoll, program, socket, endpoint, std::move(kernel_port));
 }

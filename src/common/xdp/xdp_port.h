@@ -17,7 +17,6 @@ namespace keel::xdp {
 // AF_XDP. For the other hosts, the destination MAC address is the source of that last packet, so
 // the port needs neither routes nor ARP. See journal/af-xdp.md.
 std::unique_ptr<io::PacketPort> open_xdp_port(reactor::Epoll& epoll, const Program& program,
-                                              Socket& socket, const Endpoint& endpoint,
-                                              io::Fragmentation fragmentation);
+                                              Socket& socket, const Endpoint& endpoint);
 
 }  // namespace keel::xdp

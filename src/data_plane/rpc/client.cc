@@ -15,8 +15,8 @@ Client::Client(qos::CoreScheduler& scheduler, BufferPool& buffers, io::Network& 
 Path Client::get_udp_path(const Endpoint& server) {
   io::PacketPort*& port = udp_ports_[server.is_ipv4() ? 1 : 0];
   if (port == nullptr) {
-    if (auto opened = network_.open_packet_port(
-            server.is_ipv4() ? kAnyIpv4Endpoint : kAnyIpv6Endpoint, io::Fragmentation::kForbidden))
+    if (auto opened =
+            network_.open_packet_port(server.is_ipv4() ? kAnyIpv4Endpoint : kAnyIpv6Endpoint))
       port = &add_port(std::move(opened));
   }
   return {port, server};

@@ -114,8 +114,8 @@ void ServerConnection::update_held_bytes() {
 Server::Server(qos::CoreScheduler& scheduler, BufferPool& buffers,
                std::unique_ptr<io::Listener> listener, const Options& options,
                HandlerFactory create_handler)
-    : Server(scheduler, buffers, listener->open_packet_port(io::Fragmentation::kForbidden),
-             listener, options, std::move(create_handler)) {}
+    : Server(scheduler, buffers, listener->open_packet_port(), listener, options,
+             std::move(create_handler)) {}
 
 Server::Server(qos::CoreScheduler& scheduler, BufferPool& buffers,
                std::unique_ptr<io::PacketPort> port, std::unique_ptr<io::Listener>& listener,

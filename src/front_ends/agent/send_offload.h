@@ -37,9 +37,8 @@ class SendOffload final : public io::Network, public io::Poller {
   void record_request() { has_request_ = true; }
 
   std::unique_ptr<io::Socket> connect(const Endpoint& endpoint) override;
-  std::unique_ptr<io::PacketPort> open_packet_port(const Endpoint& endpoint,
-                                                   io::Fragmentation fragmentation) override {
-    return reactor_.open_packet_port(endpoint, fragmentation);
+  std::unique_ptr<io::PacketPort> open_packet_port(const Endpoint& endpoint) override {
+    return reactor_.open_packet_port(endpoint);
   }
 
   bool poll(TimePoint now) override;

@@ -17,9 +17,8 @@ class NotifyingNetwork final : public io::Network {
   std::unique_ptr<io::Socket> connect(const Endpoint& endpoint) override {
     return std::make_unique<NotifyingSocket>(network_.connect(endpoint), on_event_);
   }
-  std::unique_ptr<io::PacketPort> open_packet_port(const Endpoint& endpoint,
-                                                   io::Fragmentation fragmentation) override {
-    auto port = network_.open_packet_port(endpoint, fragmentation);
+  std::unique_ptr<io::PacketPort> open_packet_port(const Endpoint& endpoint) override {
+    auto port = network_.open_packet_port(endpoint);
     if (!port) return nullptr;
     return std::make_unique<NotifyingPacketPort>(std::move(port), on_event_);
   }

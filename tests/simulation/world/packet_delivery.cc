@@ -4,17 +4,6 @@
 #include "simulation/world/simulated_packet_port.h"
 
 namespace keel::simulation {
-namespace {
-
-// Returns the number of IP packets that carry `packet` over a link, or 0 if it cannot pass.
-std::size_t count_fragments(const Packet& packet, std::size_t mtu_bytes) {
-  const std::size_t bytes_max = io::get_payload_bytes_max(mtu_bytes, packet.destination);
-  if (packet.bytes.size() <= bytes_max) return 1;
-  if (packet.fragmentation == io::Fragmentation::kForbidden) return 0;
-  return (packet.bytes.size() + bytes_max - 1) / bytes_max;
-}
-
-}  // namespace
 
 void SimulatedNetwork::send_packet(Packet packet) {
   ++datagram_count_;
@@ -38,11 +27,8 @@ void SimulatedNetwork::send_packet(Packet packet) {
 
 bool SimulatedNetwork::is_lost(const Packet& packet, std::size_t mtu_bytes,
                                double loss_probability) {
-  const std::size_t fragment_count = count_fragments(packet, mtu_bytes);
-  for (std::size_t index = 0; index < fragment_count; ++index) {
-    if (random_.draw_chance(loss_probability)) return true;
-  }
-  return fragment_count == 0;
+  return packet.bytes.size() > io::get_payload_bytes_max(mtu_bytes, packet.destination) ||
+         random_.draw_chance(loss_probability);
 }
 
 std::optional<Duration> SimulatedNetwork::cross_host_link(const Packet& packet, HostId host,

@@ -87,8 +87,8 @@ class SimulatedListener final : public io::Listener {
 
   void set_observer(io::SocketObserver& observer) override;
   std::unique_ptr<io::Socket> accept() override;
-  std::unique_ptr<io::PacketPort> open_packet_port(io::Fragmentation fragmentation) override {
-    return interface_.open_packet_port(endpoint_, fragmentation);
+  std::unique_ptr<io::PacketPort> open_packet_port() override {
+    return interface_.open_packet_port(endpoint_);
   }
 
   void enqueue_connection(std::shared_ptr<SimulatedConnection> connection);

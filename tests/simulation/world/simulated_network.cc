@@ -118,15 +118,14 @@ std::unique_ptr<io::Socket> NetworkInterface::connect(const Endpoint& endpoint) 
   return std::make_unique<SimulatedSocket>(*this, std::move(connection), 0);
 }
 
-std::unique_ptr<io::PacketPort> NetworkInterface::open_packet_port(
-    const Endpoint& endpoint, io::Fragmentation fragmentation) {
+std::unique_ptr<io::PacketPort> NetworkInterface::open_packet_port(const Endpoint& endpoint) {
   constexpr std::uint16_t kFirstEphemeralPort = 32768;
   Endpoint local = SimulatedNetwork::get_endpoint(host_, endpoint.port);
   if (endpoint.port == 0) {
     local.port = kFirstEphemeralPort;
     while (network_.packet_ports_.contains(local)) ++local.port;
   }
-  return std::make_unique<SimulatedPacketPort>(*this, local, fragmentation);
+  return std::make_unique<SimulatedPacketPort>(*this, local);
 }
 
 std::unique_ptr<io::Listener> NetworkInterface::listen(std::uint16_t port) {

@@ -42,7 +42,6 @@ struct Packet {
   Endpoint source;
   Endpoint destination;
   std::vector<std::byte> bytes;
-  io::Fragmentation fragmentation = io::Fragmentation::kForbidden;
 };
 
 struct NetworkOptions {
@@ -55,7 +54,7 @@ struct NetworkOptions {
   Duration retransmission_delay_max = 5ms;
   // The rate of one FIFO link that all segments pass. Zero is unlimited.
   std::uint64_t link_bytes_per_second = 0;
-  double datagram_loss_probability = 0;    // For each IP fragment.
+  double datagram_loss_probability = 0;
   double datagram_replay_probability = 0;  // A copy arrives up to 5 s later.
   std::optional<ThrottledLink> throttled_link{};
   std::size_t mtu_bytes = 9000;  // Of every host's interface.
@@ -149,8 +148,7 @@ class NetworkInterface final : public io::Network, public io::Poller {
 
   std::unique_ptr<io::Socket> connect(const Endpoint& endpoint) override;
   // Ignores the address of `endpoint`. Port 0 selects the lowest free one, so ports are reused.
-  std::unique_ptr<io::PacketPort> open_packet_port(const Endpoint& endpoint,
-                                                   io::Fragmentation fragmentation) override;
+  std::unique_ptr<io::PacketPort> open_packet_port(const Endpoint& endpoint) override;
   // The port must be free on this host.
   std::unique_ptr<io::Listener> listen(std::uint16_t port);
 

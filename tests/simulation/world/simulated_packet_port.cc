@@ -4,9 +4,8 @@
 
 namespace keel::simulation {
 
-SimulatedPacketPort::SimulatedPacketPort(NetworkInterface& interface, const Endpoint& endpoint,
-                                         io::Fragmentation fragmentation)
-    : interface_(interface), endpoint_(endpoint), fragmentation_(fragmentation) {
+SimulatedPacketPort::SimulatedPacketPort(NetworkInterface& interface, const Endpoint& endpoint)
+    : interface_(interface), endpoint_(endpoint) {
   const bool is_port_free = interface_.network_.packet_ports_.emplace(endpoint, this).second;
   KEEL_ASSERT(is_port_free);
   interface_.packet_ports_.push_back(this);
@@ -35,8 +34,7 @@ std::span<const io::ReceivedPacket> SimulatedPacketPort::receive_packets() {
 MutableBytes SimulatedPacketPort::start_packet(const Endpoint& destination, std::size_t bytes_max) {
   KEEL_ASSERT(bytes_max <= kPacketBytesMax);
   // The real ports do not clear their buffers either.
-  started_packet_ = {endpoint_, destination, std::vector(bytes_max, std::byte{0xa5}),
-                     fragmentation_};
+  started_packet_ = {endpoint_, destination, std::vector(bytes_max, std::byte{0xa5})};
   return started_packet_->bytes;
 }
 

@@ -11,8 +11,7 @@ namespace keel::simulation {
 // full receive buffer loses them.
 class SimulatedPacketPort final : public io::PacketPort {
  public:
-  SimulatedPacketPort(NetworkInterface& interface, const Endpoint& endpoint,
-                      io::Fragmentation fragmentation);
+  SimulatedPacketPort(NetworkInterface& interface, const Endpoint& endpoint);
   ~SimulatedPacketPort() override;
 
   void set_observer(io::SocketObserver& observer) override { observer_ = &observer; }
@@ -29,7 +28,6 @@ class SimulatedPacketPort final : public io::PacketPort {
  private:
   NetworkInterface& interface_;
   const Endpoint endpoint_;
-  const io::Fragmentation fragmentation_;
   io::SocketObserver* observer_ = nullptr;
   std::deque<Packet> input_;
   std::size_t input_bytes_ = 0;

@@ -46,6 +46,8 @@ struct FakeVolume final : client::AttachedVolume {
 
 struct FakeEngine final : client::Engine {
   qos::CoreScheduler& get_core_scheduler() override { return scheduler; }
+  const rpc::Statistics& get_network_statistics() const override { return network; }
+  void reset_connections() override {}
   bool poll(TimePoint /*now*/) override { return false; }
   TimePoint get_next_deadline() const override { return kNever; }
   std::unique_ptr<client::AttachedVolume> attach(const wire::Lease& lease,
@@ -58,6 +60,7 @@ struct FakeEngine final : client::Engine {
 
   std::vector<FakeVolume*> volumes;
   qos::CoreScheduler scheduler;
+  rpc::Statistics network;
 };
 
 wire::StripeGrant make_grant(std::uint64_t revision, std::uint64_t limit_iops) {

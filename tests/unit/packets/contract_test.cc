@@ -30,14 +30,13 @@ class PacketPortTest : public testing::TestWithParam<Configuration> {
       GTEST_SKIP() << "network namespaces need root";
   }
 
-  void open_ports(io::Fragmentation fragmentation = io::Fragmentation::kForbidden) {
+  void open_ports() {
     const auto [back_end, mtu_bytes, is_ipv6] = GetParam();
     if (back_end == BackEnd::kSimulator) {
-      pair = std::make_unique<SimulatedPortPair>(mtu_bytes, fragmentation);
+      pair = std::make_unique<SimulatedPortPair>(mtu_bytes);
     } else {
-      pair = std::make_unique<VethPortPair>(VethOptions{back_end != BackEnd::kUdp, mtu_bytes,
-                                                        is_ipv6, fragmentation,
-                                                        back_end == BackEnd::kSpinningXdp});
+      pair = std::make_unique<VethPortPair>(VethOptions{
+          back_end != BackEnd::kUdp, mtu_bytes, is_ipv6, back_end == BackEnd::kSpinningXdp});
     }
     expect_round_trip({1});  // Resolves the MAC addresses.
   }
@@ -109,15 +108,6 @@ TEST_P(PacketPortTest, LosesOnlyThePacketThatExceedsTheMtu) {
   pair->get_server().send_payloads(pair->client_endpoint, payloads);
   EXPECT_EQ(pair->receive_payloads(pair->get_client(), 2), (std::vector{small, small}));
   expect_round_trip({20});
-}
-
-TEST_P(PacketPortTest, CarriesAnySizeIfFragmentsAreAllowed) {
-  open_ports(io::Fragmentation::kAllowed);
-  expect_round_trip({io::PacketPort::kPacketBytesMax, 10, 4224, 4224, bytes_max});
-  expect_round_trip({10});
-  const Payload large = make_payload(io::PacketPort::kPacketBytesMax, 0);
-  pair->get_server().send_payloads(pair->client_endpoint, {large});
-  EXPECT_EQ(pair->receive_payloads(pair->get_client(), 1), std::vector<Payload>{large});
 }
 
 INSTANTIATE_TEST_SUITE_P(

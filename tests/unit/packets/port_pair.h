@@ -86,12 +86,12 @@ class PortPair {
 
 class SimulatedPortPair final : public PortPair {
  public:
-  SimulatedPortPair(std::size_t mtu_bytes, io::Fragmentation fragmentation) {
+  SimulatedPortPair(std::size_t mtu_bytes) {
     network.set_options({.mtu_bytes = mtu_bytes});
     server_endpoint = simulation::SimulatedNetwork::get_endpoint(kServerHost, 7000);
     client_endpoint = simulation::SimulatedNetwork::get_endpoint(kClientHost, 7001);
-    server_.emplace(server_interface_.open_packet_port(server_endpoint, fragmentation));
-    client_.emplace(client_interface_.open_packet_port(client_endpoint, fragmentation));
+    server_.emplace(server_interface_.open_packet_port(server_endpoint));
+    client_.emplace(client_interface_.open_packet_port(client_endpoint));
   }
 
   Peer& get_server() override { return *server_; }
@@ -129,7 +129,6 @@ struct VethOptions {
   bool uses_xdp = true;  // On the server. The client always has a kernel socket.
   std::size_t mtu_bytes = 9000;
   bool is_ipv6 = false;
-  io::Fragmentation fragmentation = io::Fragmentation::kForbidden;
   bool is_spinning = false;
 };
 
@@ -153,20 +152,17 @@ class VethPortPair final : public PortPair {
   }
 
   std::unique_ptr<io::PacketPort> open_kernel_port(const Host& host, const Endpoint& endpoint) {
-    return host.run_function(
-        [&] { return reactor.open_packet_port(endpoint, options_.fragmentation); });
+    return host.run_function([&] { return reactor.open_packet_port(endpoint); });
   }
 
   void start_server() {
     server_.emplace(link.server.run_function([this] {
       if (!options_.uses_xdp)
-        return reactor.listen_tcp(server_endpoint)
-            .listener->open_packet_port(options_.fragmentation);
+        return reactor.listen_tcp(server_endpoint).listener->open_packet_port();
       const xdp::Interface interface = xdp::find_interface(server_endpoint);
       socket_.emplace(interface, 0);
       program_.emplace(interface);
-      return xdp::open_xdp_port(reactor.get_epoll(), *program_, *socket_, server_endpoint,
-                                options_.fragmentation);
+      return xdp::open_xdp_port(reactor.get_epoll(), *program_, *socket_, server_endpoint);
     }));
   }
 

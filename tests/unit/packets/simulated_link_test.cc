@@ -16,21 +16,20 @@ std::size_t count_arrivals(SimulatedPortPair& pair, std::size_t size_bytes) {
 }
 
 TEST(SimulatedLinkTest, LaterLinkWithALowerMtuLosesLargePackets) {
-  SimulatedPortPair pair{9000, io::Fragmentation::kForbidden};
+  SimulatedPortPair pair{9000};
   pair.network.set_host_link(pair.kServerHost, {.mtu_bytes = 1500});
   EXPECT_EQ(count_arrivals(pair, 1472), 1000);
   EXPECT_EQ(count_arrivals(pair, 1473), 0);
 }
 
-TEST(SimulatedLinkTest, EachFragmentCanBeLost) {
-  SimulatedPortPair pair{1500, io::Fragmentation::kAllowed};
+TEST(SimulatedLinkTest, LosesPacketsWithTheGivenProbability) {
+  SimulatedPortPair pair{1500};
   pair.network.set_options({.datagram_loss_probability = 0.1, .mtu_bytes = 1500});
   EXPECT_NEAR(count_arrivals(pair, 100), 900, 40);
-  EXPECT_NEAR(count_arrivals(pair, 4224), 729, 50);
 }
 
 TEST(SimulatedLinkTest, QueueDelaysPacketsAndThenLosesThem) {
-  SimulatedPortPair pair{9000, io::Fragmentation::kForbidden};
+  SimulatedPortPair pair{9000};
   pair.network.set_options({.latency = {0us, 0us, 0}});
   pair.network.set_host_link(
       pair.kServerHost, {.delay = 20ms, .bytes_per_second = 1'000'000, .queue_delay_max = 5ms});

@@ -19,8 +19,7 @@ RawPeer::RawPeer(TestWorld& world, HostId host, Role role, const Offer& offer)
       role_(role),
       key_exchange_(offer),
       port_(core_.interface.open_packet_port(
-          {.port = role == Role::kServer ? EchoServer::kPort : std::uint16_t{0}},
-          io::Fragmentation::kForbidden)) {
+          {.port = role == Role::kServer ? EchoServer::kPort : std::uint16_t{0}})) {
   port_->set_observer(*this);
 }
 

@@ -97,9 +97,8 @@ struct ClientCore : TestCore, private io::Network {
   std::unique_ptr<io::Socket> connect(const Endpoint& endpoint) override {
     return interface.connect({endpoint.address, is_tcp_refused ? std::uint16_t{1} : endpoint.port});
   }
-  std::unique_ptr<io::PacketPort> open_packet_port(const Endpoint& endpoint,
-                                                   io::Fragmentation fragmentation) override {
-    return interface.open_packet_port(endpoint, fragmentation);
+  std::unique_ptr<io::PacketPort> open_packet_port(const Endpoint& endpoint) override {
+    return interface.open_packet_port(endpoint);
   }
 };
 
