@@ -20,8 +20,6 @@ struct TransferResult {
 // A part of a stream's output.
 struct Segment {
   Bytes bytes;
-  // If set, it owns `bytes`, so a socket that sends them later may share it instead of copying.
-  const Buffer* buffer = nullptr;
 };
 
 inline std::size_t count_bytes(std::span<const Segment> segments) {

@@ -21,8 +21,6 @@ constexpr Duration kAcceptErrorLogInterval = 1min;
 
 bool is_retryable(int error_number) { return error_number == EAGAIN || error_number == EINTR; }
 
-}  // namespace
-
 io::TransferResult send_to_descriptor(int descriptor, std::span<const io::Segment> segments) {
   std::array<iovec, io::Socket::kSegmentCountMax> vectors;
   KEEL_ASSERT(segments.size() <= vectors.size());
@@ -37,6 +35,8 @@ io::TransferResult send_to_descriptor(int descriptor, std::span<const io::Segmen
   if (result < 0) return {.is_closed = !is_retryable(errno)};
   return {.byte_count = static_cast<std::size_t>(result)};
 }
+
+}  // namespace
 
 StreamSocket::StreamSocket(Epoll& epoll, FileDescriptor descriptor)
     : epoll_(epoll),

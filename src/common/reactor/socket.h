@@ -7,9 +7,6 @@
 
 namespace keel::reactor {
 
-// Makes the system call of Socket::send_segments on `descriptor`. Any thread may call it.
-io::TransferResult send_to_descriptor(int descriptor, std::span<const io::Segment> segments);
-
 // A connected or connecting TCP or Unix socket.
 class StreamSocket final : public io::Socket {
  public:

@@ -19,18 +19,8 @@ namespace {
 // net.core.wmem_max.
 constexpr int kSocketBufferBytes = 4 << 20;
 
-// A message is one entry of sendmmsg or recvmmsg. With GSO and GRO, it has several packets.
-constexpr std::size_t kMessageBytesMax = 65'507;
-constexpr std::size_t kSegmentCountMax = 64;  // UDP_MAX_SEGMENTS of Linux before 6.9
 // Not a power of two, so that the starts of the buffers use different cache sets.
 constexpr std::size_t kReceiveBufferBytes = 65'536 + 256;
-constexpr std::size_t kSendBufferBytes = 128 << 10;
-constexpr std::size_t kSendMessageCountMax = 32;
-
-// The only control message in use: UDP_SEGMENT with 16 bits, or UDP_GRO with an int.
-struct alignas(cmsghdr) SegmentSizeMessage {
-  std::array<std::byte, CMSG_SPACE(sizeof(int))> bytes;
-};
 
 void set_option(int descriptor, int level, int name, int value) {
   setsockopt(descriptor, level, name, &value, sizeof value);
@@ -38,9 +28,10 @@ void set_option(int descriptor, int level, int name, int value) {
 
 class UdpPort final : public io::PacketPort {
  public:
-  UdpPort(Epoll& epoll, FileDescriptor descriptor, bool is_server)
+  UdpPort(Epoll& epoll, FileDescriptor descriptor, bool is_server, UdpBatchSender* sender)
       : descriptor_(std::move(descriptor)),
         is_server_(is_server),
+        sender_(sender),
         watch_(epoll, descriptor_.get(), [this](std::uint32_t) { observer_->on_readable(); }) {
     for (std::size_t index = 0; index < kBatchPacketCount; ++index) {
       Input& input = inputs_[index];
@@ -52,6 +43,10 @@ class UdpPort final : public io::PacketPort {
                                        .msg_control = &input.control,
                                        .msg_controllen = sizeof input.control};
     }
+  }
+
+  ~UdpPort() override {
+    if (sender_ != nullptr) sender_->finish_batches();
   }
 
   void set_observer(io::SocketObserver& observer) override {
@@ -82,30 +77,16 @@ class UdpPort final : public io::PacketPort {
 
   MutableBytes start_packet(const Endpoint& destination, std::size_t bytes_max) override {
     KEEL_ASSERT(bytes_max <= kPacketBytesMax);
-    if (output_count_ == outputs_.size() || queued_bytes_ + bytes_max > kSendBufferBytes)
-      flush_packets();
-    destination_ = destination;
-    return {&send_buffer_[queued_bytes_], bytes_max};
+    if (!batch_->has_space(bytes_max)) flush_packets();
+    return batch_->start_packet(destination, bytes_max);
   }
 
-  void queue_packet(std::size_t byte_count) override {
-    if (output_count_ > 0 && can_append(outputs_[output_count_ - 1], byte_count)) {
-      outputs_[output_count_ - 1].buffer.iov_len += byte_count;
-    } else {
-      outputs_[output_count_++] = {
-          {&send_buffer_[queued_bytes_], byte_count}, destination_, std::uint16_t(byte_count)};
-    }
-    queued_bytes_ += byte_count;
-  }
+  void queue_packet(std::size_t byte_count) override { batch_->queue_packet(byte_count); }
 
   void flush_packets() override {
-    const std::span outputs = std::span{outputs_}.first(std::exchange(output_count_, 0));
-    queued_bytes_ = 0;
-    if (outputs.size() == 1 && !outputs[0].has_segments()) {
-      send_separately(outputs[0]);  // The kernel need not copy a header and a vector for it.
-    } else if (!outputs.empty()) {
-      send_together(outputs);
-    }
+    if (batch_->get_byte_count() == 0) return;
+    sender_ != nullptr ? sender_->send_batch(descriptor_.get(), batch_)
+                       : batch_->send(descriptor_.get());
   }
 
  private:
@@ -113,14 +94,6 @@ class UdpPort final : public io::PacketPort {
     iovec buffer;
     IpSocketAddress source;
     SegmentSizeMessage control;
-  };
-
-  struct Output {
-    bool has_segments() const { return buffer.iov_len > segment_bytes; }
-
-    iovec buffer;
-    Endpoint destination;
-    std::uint16_t segment_bytes;  // Of each packet but the last, which may be shorter.
   };
 
   void split_input(const Input& input, mmsghdr& header) {
@@ -137,69 +110,15 @@ class UdpPort final : public io::PacketPort {
     }
   }
 
-  bool can_append(const Output& output, std::size_t byte_count) const {
-    const std::size_t output_bytes = output.buffer.iov_len;
-    return output.destination == destination_ && byte_count <= output.segment_bytes &&
-           output_bytes < kSegmentCountMax * output.segment_bytes &&
-           output_bytes % output.segment_bytes == 0 &&
-           output_bytes + byte_count <= kMessageBytesMax;
-  }
-
-  void send_together(std::span<Output> outputs) {
-    std::array<mmsghdr, kSendMessageCountMax> headers;
-    std::array<IpSocketAddress, kSendMessageCountMax> addresses;
-    std::array<SegmentSizeMessage, kSendMessageCountMax> controls;
-    for (std::size_t index = 0; index < outputs.size(); ++index) {
-      Output& output = outputs[index];
-      addresses[index] = make_address(output.destination);
-      msghdr& header = headers[index].msg_hdr;
-      header = {.msg_name = &addresses[index],
-                .msg_namelen = sizeof(IpSocketAddress),
-                .msg_iov = &output.buffer,
-                .msg_iovlen = 1};
-      if (!output.has_segments()) continue;
-      controls[index] = {};
-      header.msg_control = &controls[index];
-      header.msg_controllen = sizeof(SegmentSizeMessage);
-      cmsghdr* const control = CMSG_FIRSTHDR(&header);
-      *control = {CMSG_LEN(sizeof output.segment_bytes), SOL_UDP, UDP_SEGMENT};
-      std::memcpy(CMSG_DATA(control), &output.segment_bytes, sizeof output.segment_bytes);
-    }
-    // sendmmsg stops at a message that fails, and reports the error only if that is the first.
-    for (std::size_t index = 0; index < outputs.size();) {
-      const int sent_count =
-          sendmmsg(descriptor_.get(), &headers[index], outputs.size() - index, 0);
-      // GSO fails with IPsec, without checksum offload before Linux 6.11, and if the first packet
-      // exceeds the MTU, which the last need not.
-      if (sent_count < 0 && errno != EAGAIN && outputs[index].has_segments())
-        send_separately(outputs[index]);
-      index += std::max(sent_count, 1);
-    }
-  }
-
-  void send_separately(const Output& output) {
-    const IpSocketAddress address = make_address(output.destination);
-    const auto* const bytes = static_cast<const std::byte*>(output.buffer.iov_base);
-    for (std::size_t offset = 0; offset < output.buffer.iov_len; offset += output.segment_bytes) {
-      sendto(descriptor_.get(), bytes + offset,
-             std::min<std::size_t>(output.segment_bytes, output.buffer.iov_len - offset), 0,
-             &address.generic, sizeof address);
-    }
-  }
-
   FileDescriptor descriptor_;
   const bool is_server_;
-  Endpoint destination_;  // Of the packet that start_packet has started.
+  UdpBatchSender* const sender_;
   io::SocketObserver* observer_ = nullptr;
   // Only the pages that traffic has needed are resident.
   const std::unique_ptr<std::byte[]> receive_buffers_ =
       std::make_unique_for_overwrite<std::byte[]>(kBatchPacketCount * kReceiveBufferBytes);
-  const std::unique_ptr<std::byte[]> send_buffer_ =
-      std::make_unique_for_overwrite<std::byte[]>(kSendBufferBytes);
   std::vector<io::ReceivedPacket> packets_;
-  std::size_t queued_bytes_ = 0;
-  std::size_t output_count_ = 0;
-  std::array<Output, kSendMessageCountMax> outputs_{};
+  std::unique_ptr<UdpBatch> batch_ = std::make_unique<UdpBatch>();
   std::array<mmsghdr, kBatchPacketCount> input_headers_{};
   std::array<Input, kBatchPacketCount> inputs_{};
   Watch watch_;
@@ -208,7 +127,7 @@ class UdpPort final : public io::PacketPort {
 }  // namespace
 
 std::unique_ptr<io::PacketPort> open_udp_port(Epoll& epoll, const Endpoint& endpoint,
-                                              bool is_server) {
+                                              bool is_server, UdpBatchSender* sender) {
   const IpSocketAddress address = make_address(endpoint);
   FileDescriptor descriptor{
       socket(address.generic.sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
@@ -226,7 +145,7 @@ std::unique_ptr<io::PacketPort> open_udp_port(Epoll& epoll, const Endpoint& endp
   set_option(descriptor.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
   if (!endpoint.is_ipv4())
     set_option(descriptor.get(), IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE);
-  return std::make_unique<UdpPort>(epoll, std::move(descriptor), is_server);
+  return std::make_unique<UdpPort>(epoll, std::move(descriptor), is_server, sender);
 }
 
 }  // namespace keel::reactor

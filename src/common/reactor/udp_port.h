@@ -4,12 +4,14 @@
 
 #include "common/io/packet_port.h"
 #include "common/reactor/epoll.h"
+#include "common/reactor/udp_batch.h"
 
 namespace keel::reactor {
 
 // Returns a port on a kernel UDP socket that is bound to `endpoint`, or null if that fails. A
-// server's socket has many senders, so it uses Watch::poll_directly.
+// server's socket has many senders, so it uses Watch::poll_directly. Without a `sender`, which must
+// outlive it, the port sends by itself.
 std::unique_ptr<io::PacketPort> open_udp_port(Epoll& epoll, const Endpoint& endpoint,
-                                              bool is_server);
+                                              bool is_server, UdpBatchSender* sender = nullptr);
 
 }  // namespace keel::reactor

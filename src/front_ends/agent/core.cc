@@ -13,7 +13,7 @@ Core::Core(std::uint32_t index, std::optional<unsigned> cpu,
            std::shared_ptr<SendOffloadGroup> group, Duration ping_timeout)
     : index_(index),
       reactor_({.is_spinning = cpu.has_value()}),
-      send_offload_(reactor_, std::move(group), cpu.has_value()),
+      send_offload_(reactor_, std::move(group), index, cpu.has_value()),
       engine_(client::create_engine(send_offload_,
                                     {.random_seed = absl::Uniform<std::uint64_t>(absl::BitGen{}),
                                      .ping_timeout = ping_timeout,
