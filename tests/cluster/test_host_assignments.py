@@ -7,6 +7,7 @@ import tempfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import nbd
 import pytest
 
 from api_client import ApiClient, create_token
@@ -91,6 +92,29 @@ def test_host_reaches_only_its_volumes_and_their_snapshots(deployment, start_hos
         host.run_keel("volume", "detach", name, "--force")
     deployment.run_keel("volume", "unassign", "data", host.name)
     assert "not assigned" in host.get_error("volume", "attach", "data")
+
+
+def test_forced_unassignment_takes_only_that_volume_from_its_host(deployment, start_hosts):
+    host, other = start_hosts()
+    disks = {}
+    for name in "taken", "kept":
+        deployment.run_keel("volume", "create", name, "--size=1MiB", "--host", host.name)
+        disks[name] = CheckedDisk(host.attach_volume(name))
+        disks[name].fill_volume()
+    host.run_keel("snapshot", "create", "taken@first")
+    host.attach_volume("taken@first")
+
+    deployment.run_keel("volume", "unassign", "taken", other.name, "--force")
+    assert len(list_host_volumes(deployment, host)) == 3
+    deployment.run_keel("volume", "unassign", "taken", host.name, "--force")
+    assert list_host_volumes(deployment, host) == [("default", "kept")]
+    deployment.run_keel("volume", "assign", "taken", other.name)
+    uri = other.attach_volume("taken")
+    with pytest.raises(nbd.Error):
+        disks["taken"].write_random_blocks(1)
+    disks["taken"].connect(uri)
+    for disk in disks.values():
+        disk.verify_volume()
 
 
 def test_documented_evacuation_fails_no_request(deployment, start_hosts):

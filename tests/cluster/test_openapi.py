@@ -104,6 +104,7 @@ def call_snapshot_operations(call):
     call("create_volume", {"name": "clone", "size_bytes": 0, "origin": "parent@second"})
     first, _ = call("list_snapshots", volume_name="parent")
     assert call("get_snapshot", volume_name="parent", name="first") == first
+    assert call("list_tenant_snapshots", name="first")["snapshots"] == [first]
     call("roll_back_volume", {"volume_id": first["volume_id"], "snapshot_id": first["snapshot_id"],
                               "snapshot_volume_id": first["volume_id"]})
     call("delete_snapshot", volume_id=first["volume_id"], snapshot_id=first["snapshot_id"])

@@ -402,6 +402,12 @@ std::vector<SnapshotInfo> ControlClient::list_snapshots(const std::string& volum
                                                          {{"volume_name", volume_name}});
 }
 
+SnapshotPage ControlClient::list_snapshot_page(const std::string& start_after,
+                                               const std::string& name) {
+  return transport_->get_json<SnapshotPage>(kTenantSnapshotsPath,
+                                            {{"start_after", start_after}, {"name", name}});
+}
+
 void ControlClient::delete_snapshot(const SnapshotName& name) {
   const SnapshotInfo snapshot = get_snapshot(name);
   transport_->send_with_retries(
@@ -464,11 +470,11 @@ std::vector<VolumeInfo> ControlClient::list_host_volumes(const std::string& name
 }
 
 VolumeInfo ControlClient::set_assignment(VolumeId volume_id, const std::string& host_name,
-                                         bool is_assigned) {
+                                         bool is_assigned, bool is_forced) {
   validate_name("the host name", host_name);
   return transport_->post_json<VolumeInfo>(
       is_assigned ? kAssignPath : kUnassignPath,
-      AssignmentRequest{volume_id, host_name, generate_request_id()});
+      AssignmentRequest{volume_id, host_name, generate_request_id(), is_forced});
 }
 
 void ControlClient::release_host(const std::string& name) {

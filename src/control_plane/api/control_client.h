@@ -96,6 +96,8 @@ class ControlClient {
   SnapshotInfo create_snapshot(CreateSnapshotRequest request);
   SnapshotInfo get_snapshot(const SnapshotName& name);
   std::vector<SnapshotInfo> list_snapshots(const std::string& volume_name);  // The oldest first.
+  // With `name`, the page omits the snapshots that have another name.
+  SnapshotPage list_snapshot_page(const std::string& start_after, const std::string& name = "");
   // Throws kConflict while the snapshot is attached.
   void delete_snapshot(const SnapshotName& name);
   // Throws kConflict while the volume is attached, and kInsufficientCapacity if admission refuses.
@@ -113,8 +115,10 @@ class ControlClient {
   void detach_volume(const wire::LeaseReport& report);
   // `name` is an agent's or a holder's. The volumes are those of all tenants, without `stripes`.
   std::vector<VolumeInfo> list_host_volumes(const std::string& name, bool lists_assigned = false);
-  // The removal throws kConflict while the host has the volume or one of its snapshots attached.
-  VolumeInfo set_assignment(VolumeId volume_id, const std::string& host_name, bool is_assigned);
+  // The removal throws kConflict while the host has the volume or one of its snapshots attached,
+  // unless it is forced, which ends those attachments.
+  VolumeInfo set_assignment(VolumeId volume_id, const std::string& host_name, bool is_assigned,
+                            bool is_forced = false);
   void release_host(const std::string& name);
 
   // Throws kConflict if the node is removed, or its name or stores belong to another node or

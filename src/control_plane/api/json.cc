@@ -26,7 +26,7 @@ KEEL_JSON_FIELDS(UpdateVolumeRequest, name, size_bytes, tier, reservation_iops, 
                  labels, removed_label_keys);
 KEEL_JSON_FIELDS(CreationPreview, size_bytes, tier, qos, stripe_count, further_volume_count,
                  refusal);
-KEEL_JSON_FIELDS(AssignmentRequest, volume_id, host_name, request_id);
+KEEL_JSON_FIELDS(AssignmentRequest, volume_id, host_name, request_id, is_forced);
 KEEL_JSON_FIELDS(MemberInfo, member_id, role, store_id, node_name, shard_index, is_live);
 KEEL_JSON_FIELDS(StripeInfo, health, membership_version, members);
 KEEL_JSON_FIELDS(VolumeInfo, name, tenant, volume_id, size_bytes, tier, qos, p99_budget_us,
@@ -50,6 +50,7 @@ KEEL_JSON_FIELDS(RollbackRequest, volume_id, snapshot_volume_id, snapshot_id, re
 KEEL_JSON_FIELDS(SnapshotInfo, volume_name, name, volume_id, snapshot_id, is_pending,
                  creation_time_ms, size_bytes, allocated_bytes, booked_bytes, holder);
 KEEL_JSON_FIELDS(MemberRetention, member_id, retention);
+KEEL_JSON_FIELDS(SnapshotPage, snapshots, next_start_after);
 KEEL_JSON_FIELDS(wire::BaseSnapshot, snapshot_id, sequences, name);
 KEEL_JSON_FIELDS(LeaseEvents, revision, volume_ids);
 
@@ -200,6 +201,7 @@ KEEL_JSON_INSTANTIATE(std::vector<MeteredTenant>);
 KEEL_JSON_INSTANTIATE(CreateSnapshotRequest);
 KEEL_JSON_INSTANTIATE(RollbackRequest);
 KEEL_JSON_INSTANTIATE(SnapshotInfo);
+KEEL_JSON_INSTANTIATE(SnapshotPage);
 KEEL_JSON_INSTANTIATE(std::vector<SnapshotInfo>);
 KEEL_JSON_INSTANTIATE(std::vector<LostStripe>);
 KEEL_JSON_INSTANTIATE(SalvageRequest);

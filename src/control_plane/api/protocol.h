@@ -17,6 +17,7 @@ inline constexpr char kTokenPath[] = "/v1/token";
 inline constexpr char kRevokePath[] = "/v1/tokens/revoke";
 inline constexpr char kTenantsPath[] = "/v1/tenants";
 inline constexpr char kTenantPath[] = "/v1/tenant";
+inline constexpr char kTenantSnapshotsPath[] = "/v1/tenant/snapshots";
 inline constexpr char kTenantUpdatePath[] = "/v1/tenant/update";
 inline constexpr char kRotateKeyPath[] = "/v1/keys/rotate";
 inline constexpr char kControllerPath[] = "/v1/controller";

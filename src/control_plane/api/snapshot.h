@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/base/ids.h"
 #include "common/base/time.h"
@@ -59,6 +60,12 @@ struct SnapshotInfo {
   std::uint64_t allocated_bytes = 0;
   std::uint64_t booked_bytes = 0;
   std::optional<std::string> holder;  // Present while the snapshot is attached.
+};
+
+// All snapshots of consecutive volumes, in the order of a VolumePage.
+struct SnapshotPage {
+  std::vector<SnapshotInfo> snapshots;
+  std::optional<std::string> next_start_after;  // A volume's name. Absent on the last page.
 };
 
 }  // namespace keel::api

@@ -123,6 +123,8 @@ struct AssignmentRequest {
   std::string host_name;
   // A repeated request with the same value changes nothing. ControlClient chooses one.
   std::optional<std::string> request_id;
+  // A removal also ends that host's attachments of the volume and of its snapshots.
+  std::optional<bool> is_forced;
 };
 
 // The settings of a volume that admission books.

@@ -380,15 +380,17 @@ void add_rename_command(CLI::App& group) {
 void add_assignment_command(CLI::App& group, const std::string& command_name,
                             const std::string& description, bool is_assigned) {
   const auto host_name = std::make_shared<std::string>();
-  add_volume_command(group, command_name, description,
-                     [host_name, is_assigned](const std::string& name, Format format) {
-                       api::ControlClient client = connect_to_controllers();
-                       const VolumeId volume_id = client.get_volume(name).volume_id;
-                       print_volume(client.set_assignment(volume_id, *host_name, is_assigned),
-                                    format);
-                     })
-      .add_option("HOST", *host_name, "The name in its agent's configuration and in its token")
+  const auto is_forced = std::make_shared<bool>(false);
+  CLI::App& command = add_volume_command(
+      group, command_name, description, [=](const std::string& name, Format format) {
+        api::ControlClient client = connect_to_controllers();
+        const VolumeId volume_id = client.get_volume(name).volume_id;
+        print_volume(client.set_assignment(volume_id, *host_name, is_assigned, *is_forced), format);
+      });
+  command.add_option("HOST", *host_name, "The name in its agent's configuration and in its token")
       ->required();
+  if (!is_assigned)
+    command.add_flag("--force", *is_forced, "Also detach it from that host, whose I/O then fails");
 }
 
 void add_list_command(CLI::App& group) {

@@ -5,6 +5,7 @@
 #include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/metering/usage_queue.h"
 #include "control_plane/controller/logic/metering/usage_report.h"
+#include "control_plane/controller/logic/monitoring/snapshot_page.h"
 #include "control_plane/controller/logic/repair/salvage.h"
 #include "control_plane/controller/logic/volumes/rollback.h"
 #include "control_plane/controller/logic/volumes/volume_update.h"
@@ -102,6 +103,27 @@ class SnapshotTest : public PlannerTest {
   wire::Lease lease;
   std::uint64_t sequence = 0;
 };
+
+TEST_F(SnapshotTest, PagesHaveEachSnapshotOnceAndEndBetweenVolumes) {
+  for (const char* volume_name : {"b", "c", "d", "e", "f"}) {
+    create_small_volume(volume_name, 1);
+    lease = attach_volume(volume_name);
+    for (std::uint32_t index = 0; index < 250; ++index) {
+      execute_plan([&](const Context& context) {
+        const std::string name = std::to_string(index);
+        return plan_snapshot_creation(context, {volume_name, name, volume_name + name}, 0);
+      });
+      send_report(make_snapshot_report());
+    }
+  }
+  const api::SnapshotPage first = list_snapshot_page(get_context(), {});
+  EXPECT_EQ(first.snapshots.size(), kPageSnapshotCount);
+  ASSERT_EQ(first.next_start_after, "e");
+  const api::SnapshotPage second = list_snapshot_page(get_context(), {{"e"}});
+  EXPECT_EQ(second.snapshots.size(), 250);
+  EXPECT_EQ(second.next_start_after, std::nullopt);
+  EXPECT_EQ(list_snapshot_page(get_context(), {.name = "7"}).snapshots.size(), 5);
+}
 
 TEST_F(SnapshotTest, IsPendingUntilOneReportHasItOnEveryStripe) {
   const Revision revision = state.get_revision();

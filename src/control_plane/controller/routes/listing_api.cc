@@ -5,6 +5,7 @@
 
 #include "control_plane/api/protocol.h"
 #include "control_plane/controller/logic/metering/usage_report.h"
+#include "control_plane/controller/logic/monitoring/snapshot_page.h"
 #include "control_plane/controller/logic/monitoring/status.h"
 
 namespace keel::controller {
@@ -33,6 +34,12 @@ PageRequest parse_page_request(const ApiRequest& request) {
   return page;
 }
 
+SnapshotPageRequest parse_snapshot_page_request(const ApiRequest& request) {
+  SnapshotPageRequest page{parse_page_request(request), get_parameter(request, "name")};
+  page.volumes.scope = api::TenantScope::kOne;  // A SnapshotInfo does not name its tenant.
+  return page;
+}
+
 }  // namespace
 
 std::vector<Route> ListingApi::get_routes() {
@@ -48,6 +55,8 @@ std::vector<Route> ListingApi::get_routes() {
   };
   return {
       make_route(api::kVolumesPath, parse_page_request, list_volumes, {kAdmin, kTenant, kHost}),
+      make_route(api::kTenantSnapshotsPath, parse_snapshot_page_request, list_snapshot_page,
+                 {kAdmin, kTenant}),
       make_route(api::kMeteredVolumesPath, parse_page_request, list_metered_volumes,
                  {kAdmin, kTenant}),
       make_route(api::kMeteredTenantsPath, parse_scope, list_metered_tenants, {kAdmin, kTenant}),

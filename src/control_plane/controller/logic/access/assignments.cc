@@ -11,21 +11,27 @@
 namespace keel::controller {
 namespace {
 
+// Returns a reader of one of the volume's snapshots that `host` has attached, or null.
+const VolumeRecord* find_attached_reader(const ClusterState& state, const VolumeRecord& volume,
+                                         std::string_view host) {
+  for (const VolumeRecord* owner : state.list_lineage(volume)) {
+    for (const VolumeId clone_id : state.get_clone_ids(owner->volume_id)) {
+      const VolumeRecord* clone = state.find_volume(clone_id);
+      if (clone->is_reader && is_attached_on_host(clone->lease, host)) return clone;
+    }
+  }
+  return nullptr;
+}
+
 // A holder without the assignment would get no further grants, and so stall at the next repair.
 void check_detached(const ClusterState& state, const VolumeRecord& volume, std::string_view host) {
-  const auto check_record = [&](const VolumeRecord& record) {
-    if (!is_attached_on_host(record.lease, host)) return;
-    throw Error(StatusCode::kConflict,
-                fmt::format("\"{}\" is attached on host \"{}\"; detach it there, or run `keel host "
-                            "release` if that host is dead",
-                            record.name, host));
-  };
-  check_record(volume);
-  for (const VolumeRecord* owner : state.list_lineage(volume)) {
-    for (const VolumeId clone_id : state.get_clone_ids(owner->volume_id))
-      if (const VolumeRecord& clone = *state.find_volume(clone_id); clone.is_reader)
-        check_record(clone);
-  }
+  const VolumeRecord* record =
+      is_attached_on_host(volume.lease, host) ? &volume : find_attached_reader(state, volume, host);
+  if (record == nullptr) return;
+  throw Error(StatusCode::kConflict,
+              fmt::format("\"{}\" is attached on host \"{}\"; detach it there, use --force to fail "
+                          "its I/O, or run `keel host release` if that host is dead",
+                          record->name, host));
 }
 
 // Only the holder of a lease writes, and a restore raises the last epoch of every volume.
@@ -56,8 +62,13 @@ Transaction plan_assignment(const Context& context, const api::AssignmentRequest
   VolumeRecord volume = select_volume(context, "", request.volume_id);
   if (std::ranges::count(volume.update_request_ids, *request.request_id) > 0) return {};
   check_writable(volume);
-  if (!is_assigned && volume.is_assigned_to(request.host_name))
+  if (!is_assigned && request.is_forced.value_or(false)) {
+    if (const VolumeRecord* reader = find_attached_reader(context.state, volume, request.host_name))
+      return context.state.make_deletion(*reader);
+    release_volume(volume, request.host_name);
+  } else if (!is_assigned && volume.is_assigned_to(request.host_name)) {
     check_detached(context.state, volume, request.host_name);
+  }
   append_request_id(volume.update_request_ids, *request.request_id);
   const bool is_new_host = is_assigned && !volume.is_assigned_to(request.host_name);
   set_assignment(volume, request.host_name, is_assigned);

@@ -9,8 +9,9 @@ namespace keel::controller {
 
 inline constexpr std::size_t kVolumeHostCountMax = 16;
 
-// `request` must have a request_id. The reply is describe_volume. Throws Error with kConflict for
-// the removal of a host that has the volume or one of its snapshots attached.
+// Returns the next writes. `request` must have a request_id. The reply is describe_volume. Throws
+// Error with kConflict for the unforced removal of a host that has the volume or one of its
+// snapshots attached.
 Transaction plan_assignment(const Context& context, const api::AssignmentRequest& request,
                             bool is_assigned);
 void set_assignment(VolumeRecord& volume, std::string_view host_name, bool is_assigned);

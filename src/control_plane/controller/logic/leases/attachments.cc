@@ -267,16 +267,17 @@ std::vector<const VolumeRecord*> list_host_volumes(const ClusterState& state,
   return volumes;
 }
 
+void release_volume(VolumeRecord& volume, std::string_view host) {
+  if (is_standby_on_host(volume.lease, host)) remove_standby(volume);
+  if (is_attached_on_host(volume.lease, host)) revoke_attachment(volume);
+}
+
 Transaction plan_release(const ClusterState& state, std::string_view host) {
   Transaction transaction;
   for (const VolumeRecord* current : list_host_volumes(state, host)) {
     if (current->is_reader) return state.make_deletion(*current);
     VolumeRecord volume = *current;
-    if (is_standby_on_host(volume.lease, host)) {
-      remove_standby(volume);
-    } else {
-      revoke_attachment(volume);
-    }
+    release_volume(volume, host);
     transaction.push_back(state.make_write(std::move(volume)));
     if (transaction.size() == kTransactionVolumeCountMax) break;
   }

@@ -45,7 +45,9 @@ bool is_holder_on_host(std::string_view holder, std::string_view host);
 bool is_attached_on_host(const LeaseRecord& lease, std::string_view host);
 std::vector<const VolumeRecord*> list_host_volumes(const ClusterState& state,
                                                    std::string_view host);
-// Returns the next writes that end the attachments of `host`, which may still be running.
+// Ends the attachments of `volume` on `host`, which may still be running.
+void release_volume(VolumeRecord& volume, std::string_view host);
+// Returns the next writes that do so for all volumes.
 Transaction plan_release(const ClusterState& state, std::string_view host);
 
 }  // namespace keel::controller
