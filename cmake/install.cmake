@@ -21,6 +21,12 @@ install(FILES ${generated_directory}/keel.bash RENAME keel
 install(FILES ${generated_directory}/openapi.json DESTINATION ${CMAKE_INSTALL_DATADIR}/keel)
 install(DIRECTORY bench/scenarios monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/keel)
 
+# The CSI driver.
+add_dependencies(installed_files keel-csi)
+install(TARGETS keel-csi)
+install(FILES packaging/keel-csi.8 DESTINATION ${CMAKE_INSTALL_MANDIR}/man8)
+install(DIRECTORY packaging/kubernetes/ DESTINATION ${CMAKE_INSTALL_DATADIR}/keel-csi)
+
 # The manual.
 install(FILES README.md TYPE DOC)
 install(DIRECTORY docs examples TYPE DOC)

@@ -139,4 +139,13 @@ std::vector<AttachmentInfo> AgentClient::list_attachments() const {
   return call_agent(kAttachmentsRoute, nullptr);
 }
 
+AgentClient make_agent_client(const config::ClientConfig& config) {
+  if (config.agent_socket.empty()) {
+    throw Error(StatusCode::kInvalidArgument,
+                "the client configuration has no agent_socket; set it to the control socket of "
+                "this host's `keel agent run`");
+  }
+  return AgentClient{config.agent_socket, config};
+}
+
 }  // namespace keel::agent

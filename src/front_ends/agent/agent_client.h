@@ -104,4 +104,7 @@ class AgentClient {
   std::string tenant_;
 };
 
+// Throws Error if `config` has no agent_socket.
+AgentClient make_agent_client(const config::ClientConfig& config);
+
 }  // namespace keel::agent

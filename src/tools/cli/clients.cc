@@ -32,15 +32,7 @@ bool has_tenant_option() { return tenant_option.has_value(); }
 
 api::ControlClient connect_to_controllers() { return api::ControlClient{load_control_options()}; }
 
-agent::AgentClient connect_to_agent() {
-  const config::ClientConfig config = load_config();
-  if (config.agent_socket.empty()) {
-    throw Error(StatusCode::kInvalidArgument,
-                "the client configuration has no agent_socket; set it to the control socket of "
-                "this host's `keel agent run`");
-  }
-  return agent::AgentClient{config.agent_socket, config};
-}
+agent::AgentClient connect_to_agent() { return agent::make_agent_client(load_config()); }
 
 agent::AttachmentInfo attach_with_progress(const std::string& name,
                                            const agent::AttachOptions& options) {

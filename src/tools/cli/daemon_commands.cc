@@ -1,13 +1,12 @@
 #include <systemd/sd-daemon.h>
 
 #include <CLI/CLI.hpp>
-#include <csignal>
-#include <cstring>
 #include <type_traits>
 
 #include "common/logging/log.h"
 #include "common/model/release.h"
 #include "common/reactor/heap.h"
+#include "common/reactor/stop_signals.h"
 #include "control_plane/controller/controller_daemon.h"
 #include "control_plane/controller/server/authenticator.h"
 #include "front_ends/agent/agent_daemon.h"
@@ -17,24 +16,6 @@
 
 namespace keel::cli {
 namespace {
-
-// Threads inherit the signal mask, so this must precede the daemon's construction.
-sigset_t block_stop_signals() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGINT);
-  sigaddset(&signals, SIGTERM);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  return signals;
-}
-
-void wait_for_stop_signal(const sigset_t& signals) {
-  int signal_number = 0;
-  sigwait(&signals, &signal_number);
-  logging::log_info("stopping", {{"signal", sigabbrev_np(signal_number)}});
-  // A second signal ends the process at once.
-  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
-}
 
 void check_credential_files(const controller::ControllerConfig& config) {
   controller::load_tokens(config.tokens_file);
@@ -69,7 +50,7 @@ void add_run_command(CLI::App& group, Config (*load_config)(const std::filesyste
       reactor::limit_heap_arenas();
     }
     if (arguments->is_check_only) return;
-    const sigset_t signals = block_stop_signals();
+    const sigset_t signals = reactor::block_stop_signals();
     logging::log_info("starting",
                       {{"role", role}, {"version", get_release().version}, {"pid", getpid()}});
     if constexpr (std::is_same_v<Daemon, node::NodeDaemon>) {
@@ -77,7 +58,7 @@ void add_run_command(CLI::App& group, Config (*load_config)(const std::filesyste
     }
     const Daemon daemon{config};
     sd_notify(/*unset_environment=*/0, "READY=1");
-    wait_for_stop_signal(signals);
+    reactor::wait_for_stop_signal(signals);
   });
 }
 

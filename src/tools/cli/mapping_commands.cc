@@ -4,15 +4,17 @@
 
 #include "common/config/files.h"
 #include "control_plane/api/snapshot.h"
+#include "front_ends/mapping/mapping.h"
+#include "front_ends/mapping/subprocess.h"
 #include "tools/cli/arguments.h"
 #include "tools/cli/clients.h"
 #include "tools/cli/commands.h"
-#include "tools/cli/nvme_device.h"
 #include "tools/cli/output.h"
-#include "tools/cli/subprocess.h"
 
 namespace keel::cli {
 namespace {
+
+using namespace mapping;
 
 // Has a file of arguments for each instance of keel-map@.service.
 const std::filesystem::path kMappingDirectory = "/etc/keel/mappings";
@@ -61,23 +63,7 @@ void map_volume(const MappingOptions& options, Format format) {
   prepare_initiator();
   const agent::AttachmentInfo attachment = attach_with_progress(
       options.name, {.is_forced = options.is_forced, .protocol = agent::Protocol::kNvme});
-  const nvme::Address address = nvme::parse_uri(attachment.uri);
-  const std::string public_nqn = nvme::get_public_nqn(address.nqn);
-  bool is_connected = false;
-  for (const KernelController& controller : list_kernel_controllers()) {
-    if (controller.public_nqn == public_nqn) {
-      is_connected = true;
-    } else if (controller.serial_number == attachment.serial_number) {
-      delete_controller(controller);  // Its attachment has ended, so it can never reconnect.
-    }
-  }
-  if (!is_connected && attachment.connection_count > 0 && !options.is_forced) {
-    throw Error(StatusCode::kConflict,
-                "another NVMe host is connected to the volume through this agent; disconnect it, "
-                "or use --force to replace it");
-  }
-  is_connected ? wait_for_connection(public_nqn) : connect_controller(address);
-  const DevicePaths paths = wait_for_device(public_nqn, attachment.serial_number);
+  const DevicePaths paths = connect_attachment(attachment, options.is_forced);
   if (options.is_persistent && attachment.is_read_only) {
     throw Error(StatusCode::kInvalidArgument,
                 fmt::format("the snapshot is mapped at {}, but not persistently, because each "
@@ -93,24 +79,10 @@ void map_volume(const MappingOptions& options, Format format) {
               {"device", paths.device.native()}});
 }
 
-void disconnect_volume(const agent::AttachmentInfo& attachment) {
-  if (!nvme::is_nvme_uri(attachment.uri)) {
-    throw Error(StatusCode::kConflict,
-                "the volume is attached without --nvme, and not mapped; use `keel volume detach`");
-  }
-  for (const KernelController& controller : list_kernel_controllers()) {
-    if (controller.serial_number != attachment.serial_number) continue;
-    const std::optional<std::filesystem::path> device = find_block_device(controller.public_nqn);
-    const reactor::FileDescriptor claim =
-        device ? claim_device(*device) : reactor::FileDescriptor{};
-    delete_controller(controller);
-  }
-}
-
 void unmap_volume(const MappingOptions& options, Format format) {
   const agent::AgentClient client = connect_to_agent();
   const std::optional<agent::AttachmentInfo> attachment = client.find_attachment(options.name);
-  if (attachment) disconnect_volume(*attachment);
+  if (attachment) disconnect_attachment(*attachment);
   const bool was_persistent =
       !options.is_persistent &&
       remove_persistent_mapping(options.name, attachment ? attachment->serial_number : "");

@@ -5,10 +5,10 @@
 
 #include "common/base/geometry.h"
 #include "common/config/units.h"
+#include "front_ends/mapping/nvme_device.h"
 #include "tools/cli/arguments.h"
 #include "tools/cli/clients.h"
 #include "tools/cli/commands.h"
-#include "tools/cli/nvme_device.h"
 #include "tools/cli/output.h"
 
 namespace keel::cli {
@@ -427,7 +427,7 @@ agent::Protocol get_protocol(const AttachFlags& flags) {
 void print_nvme_attachment(const agent::AttachmentInfo& attachment, Format format) {
   const nvme::Address address = nvme::parse_uri(attachment.uri);
   if (format == Format::kText)
-    return fmt::print("{}\n", fmt::join(make_connect_arguments(address), " "));
+    return fmt::print("{}\n", fmt::join(mapping::make_connect_arguments(address), " "));
   nlohmann::json json = attachment;
   json["nvme"] = {{"transport", "tcp"},
                   {"traddr", format_address(address.endpoint)},

@@ -26,8 +26,9 @@ ACCELERATOR = "tcg,thread=single"
 CLUSTER_CPU_ARGUMENTS = ("-icount", "shift=1", "-smp", "1",
                          "-cpu", "qemu64,+ssse3,+sse4.1,+sse4.2,+aes,+pclmulqdq")
 # With zstd, the initial RAM disk takes less time to create and to unpack.
-TOOL_PACKAGES = ("dbus, e2fsprogs, etcd-server, linux-image-cloud-amd64, man-db, nbd-client, "
-                 "nvme-cli, postgresql, qemu-guest-agent, qemu-utils, systemd-sysv, udev, zstd")
+TOOL_PACKAGES = ("curl, dbus, e2fsprogs, etcd-server, linux-image-cloud-amd64, man-db, "
+                 "nbd-client, nvme-cli, postgresql, qemu-guest-agent, qemu-utils, systemd-sysv, "
+                 "udev, zstd")
 # These shorten an emulated run: see journal/installation.md. With random addresses, QEMU translates
 # the libraries again for each process. Any other clock than the TSC is an emulated device.
 # The kernel's check of its timer panics if the host withholds the CPU at that moment.
@@ -43,8 +44,9 @@ def get_package_path(name):
 
 def build_image():
     """Builds IMAGE_DIRECTORY, with Keel's dependencies but without Keel."""
-    dependencies = run_command("dpkg-deb", "--field", get_package_path("keel"), "Depends").stdout
-    relations = f"{TOOL_PACKAGES}, {dependencies}".split(",")
+    dependencies = (run_command("dpkg-deb", "--field", get_package_path(name), "Depends").stdout
+                    for name in ("keel", "keel-csi"))
+    relations = ",".join([TOOL_PACKAGES, *dependencies]).split(",")
     bootstrap_image(IMAGE_DIRECTORY, ",".join(relation.split()[0] for relation in relations))
 
 

@@ -1,8 +1,9 @@
 """A cluster inside a Guest, installed from the Debian package."""
 
+import contextlib
 import shutil
 
-from guest import get_package_path
+from guest import IMAGE_DIRECTORY, build_image, get_package_path, run_guest
 from harness import run_command, run_keel
 
 ADMIN_KEEL = "KEEL_CONFIG=/media/client.toml keel"
@@ -45,7 +46,8 @@ def write_installation_image(directory):
     (directory / "settings.toml").write_text('node.shard = [{ path = "/dev/vdc" }]')
     run_keel("cluster", "init", directory / "machines", contents,
              "--settings", directory / "settings.toml")
-    shutil.copy(get_package_path("keel"), contents / "keel.deb")
+    for name in "keel", "keel-csi":
+        shutil.copy(get_package_path(name), contents / f"{name}.deb")
     run_command("mkfs.ext4", "-q", "-d", contents, directory / "installation.raw", "64M")
     return directory / "installation.raw"
 
@@ -55,6 +57,48 @@ def write_images(directory):
     store_paths = [directory / f"store-{index}.raw" for index in range(3)]
     run_command("truncate", "--size=1G", *store_paths)
     return [write_installation_image(directory), *store_paths]
+
+
+class Machine:
+    """A guest that can reboot."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.image_paths = write_images(directory)
+        self.root_path = directory / "root.qcow2"
+        run_command("qemu-img", "create", "-f", "qcow2", "-F", "raw",
+                    "-b", IMAGE_DIRECTORY / "root.raw", self.root_path)
+        self.boot_stack = contextlib.ExitStack()
+
+    def reboot(self):
+        self.boot_stack.close()
+        root_options = (f"driver=qcow2,file.driver=file,file.filename={self.root_path},"
+                        "cache.no-flush=on")
+        self.guest = self.boot_stack.enter_context(
+            run_guest(root_options, self.image_paths, self.directory / "console"))
+
+    def run_script(self, script):
+        return self.guest.run_script(script)
+
+    def print_journal(self):
+        """pytest shows this output only if the test failed."""
+        print(self.run_script("journalctl --lines=60 --identifier=keel --identifier=keel-csi "
+                              "--identifier=kernel --identifier=xargs"))
+
+
+@contextlib.contextmanager
+def run_machine(directory):
+    """Yields a Machine whose cluster is running."""
+    build_image()
+    machine = Machine(directory)
+    try:
+        with machine.boot_stack:
+            machine.reboot()
+            machine.run_script(INSTALL_SCRIPT)
+            yield machine
+    finally:
+        run_command("rm", machine.root_path, *machine.image_paths)
+        print((directory / "console").read_text(errors="replace")[-3000:])
 
 
 def create_volume(guest, name, flags):

@@ -1,13 +1,11 @@
 """A QEMU guest runs a cluster of its own, and uses it through Linux's NVMe/TCP initiator."""
 
-import contextlib
 import json
 
 import pytest
 
-from guest import IMAGE_DIRECTORY, build_image, run_guest
-from guest_cluster import ADMIN_KEEL, INSTALL_SCRIPT, create_volume, write_images
-from harness import MIB, run_command
+from guest_cluster import ADMIN_KEEL, create_volume, run_machine
+from harness import MIB
 
 # Emulation is slow, and the first test also downloads the guest's packages.
 pytestmark = pytest.mark.timeout(1500)
@@ -33,48 +31,16 @@ WAIT_FOR_TRANSACTIONS = """
     until (($(wc -l < /root/rounds) >= count + 2)); do [[ -e /proc/{pid}/exe ]]; sleep 0.5; done"""
 
 
-class Machine:
-    """A guest that can reboot."""
-
-    def __init__(self, directory):
-        self.directory = directory
-        self.image_paths = write_images(directory)
-        self.root_path = directory / "root.qcow2"
-        run_command("qemu-img", "create", "-f", "qcow2", "-F", "raw",
-                    "-b", IMAGE_DIRECTORY / "root.raw", self.root_path)
-        self.boot_stack = contextlib.ExitStack()
-
-    def reboot(self):
-        self.boot_stack.close()
-        root_options = (f"driver=qcow2,file.driver=file,file.filename={self.root_path},"
-                        "cache.no-flush=on")
-        self.guest = self.boot_stack.enter_context(
-            run_guest(root_options, self.image_paths, self.directory / "console"))
-
-    def run_script(self, script):
-        return self.guest.run_script(script)
-
-
 @pytest.fixture(scope="module")
 def machine(tmp_path_factory):
-    build_image()
-    machine = Machine(tmp_path_factory.mktemp("nvme-guest"))
-    try:
-        with machine.boot_stack:
-            machine.reboot()
-            machine.run_script(INSTALL_SCRIPT)
-            yield machine
-    finally:
-        run_command("rm", machine.root_path, *machine.image_paths)
-        print((machine.directory / "console").read_text(errors="replace")[-3000:])
+    with run_machine(tmp_path_factory.mktemp("nvme-guest")) as machine:
+        yield machine
 
 
 @pytest.fixture(autouse=True)
 def print_journal(machine):
-    """pytest shows this output only if the test failed."""
     yield
-    print(machine.run_script(
-        "journalctl --lines=60 --identifier=keel --identifier=kernel --identifier=xargs"))
+    machine.print_journal()
 
 
 def map_volume(machine, name, flags=""):

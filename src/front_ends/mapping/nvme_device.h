@@ -9,7 +9,7 @@
 #include "front_ends/nvme/address.h"
 
 // Linux's NVMe/TCP initiator, through /dev/nvme-fabrics and sysfs. Functions throw Error.
-namespace keel::cli {
+namespace keel::mapping {
 
 // A controller of this host's kernel that is, or was, connected to an agent.
 struct KernelController {
@@ -46,4 +46,4 @@ DevicePaths wait_for_device(const std::string& public_nqn, const std::string& se
 // kConflict if it, or a partition, is mounted or has another exclusive user.
 reactor::FileDescriptor claim_device(const std::filesystem::path& device);
 
-}  // namespace keel::cli
+}  // namespace keel::mapping

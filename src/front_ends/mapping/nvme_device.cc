@@ -1,4 +1,4 @@
-#include "tools/cli/nvme_device.h"
+#include "front_ends/mapping/nvme_device.h"
 
 #include <absl/strings/ascii.h>
 #include <fcntl.h>
@@ -12,10 +12,10 @@
 
 #include "common/base/time.h"
 #include "control_plane/security/secrets.h"
+#include "front_ends/mapping/subprocess.h"
 #include "keel/status.h"
-#include "tools/cli/subprocess.h"
 
-namespace keel::cli {
+namespace keel::mapping {
 namespace {
 
 using std::filesystem::path;
@@ -169,4 +169,4 @@ reactor::FileDescriptor claim_device(const path& device) {
   return descriptor;
 }
 
-}  // namespace keel::cli
+}  // namespace keel::mapping
