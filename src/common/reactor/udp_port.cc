@@ -21,6 +21,8 @@ constexpr int kSocketBufferBytes = 4 << 20;
 
 // Not a power of two, so that the starts of the buffers use different cache sets.
 constexpr std::size_t kReceiveBufferBytes = 65'536 + 256;
+// A batch is to have about this size, so that it stays in the cache and its step is short.
+constexpr std::size_t kBatchBytes = 128 << 10;
 
 void set_option(int descriptor, int level, int name, int value) {
   setsockopt(descriptor, level, name, &value, sizeof value);
@@ -70,8 +72,14 @@ class UdpPort final : public io::PacketPort {
   std::span<const io::ReceivedPacket> receive_packets() override {
     packets_.clear();
     const int count =
-        recvmmsg(descriptor_.get(), input_headers_.data(), input_headers_.size(), 0, nullptr);
-    for (int index = 0; index < count; ++index) split_input(inputs_[index], input_headers_[index]);
+        recvmmsg(descriptor_.get(), input_headers_.data(), input_count_max_, 0, nullptr);
+    std::size_t byte_count = 0;
+    for (int index = 0; index < count; ++index) {
+      byte_count += input_headers_[index].msg_len;
+      split_input(inputs_[index], input_headers_[index]);
+    }
+    if (byte_count > 0)
+      input_count_max_ = std::min(kBatchBytes * count / byte_count, kBatchPacketCount);
     return packets_;
   }
 
@@ -118,6 +126,7 @@ class UdpPort final : public io::PacketPort {
   const std::unique_ptr<std::byte[]> receive_buffers_ =
       std::make_unique_for_overwrite<std::byte[]>(kBatchPacketCount * kReceiveBufferBytes);
   std::vector<io::ReceivedPacket> packets_;
+  std::size_t input_count_max_ = kBatchPacketCount;
   std::unique_ptr<UdpBatch> batch_ = std::make_unique<UdpBatch>();
   std::array<mmsghdr, kBatchPacketCount> input_headers_{};
   std::array<Input, kBatchPacketCount> inputs_{};

@@ -16,6 +16,8 @@ constexpr Duration kTcpDelay = 100ms;
 constexpr std::uint32_t kDiscoverySweepCountMax = 64;
 constexpr std::uint8_t kBackoffCountMax = 24;
 constexpr int kLossCountMax = 8;
+// Requests that are more than this many sharing delays apart would seldom share a packet.
+constexpr int kSharingIntervalFactor = 4;
 
 std::size_t get_index(Urgency urgency) { return static_cast<std::size_t>(urgency); }
 
@@ -50,9 +52,18 @@ MessageId ClientConnection::send_request(HeadParts head, const Buffer& data,
   const std::size_t index = get_index(options.urgency);
   ++unanswered_counts_[index];
   backoff_counts_[index] = 0;
+  const Duration slack = std::max(options.get_slack(), choose_sharing_delay());
   if (timeout_count_ == 0)
-    set_deadline(std::min(deadline_, get_time() + options.slack + get_timeout(options.urgency)));
-  return send_message(head, data, options);
+    set_deadline(std::min(deadline_, get_time() + slack + get_timeout(options.urgency)));
+  return send_message(head, data, options, slack);
+}
+
+Duration ClientConnection::choose_sharing_delay() {
+  if (!is_path_long()) return {};
+  const Duration delay =
+      std::min(window_.get_base_round_trip() / kSharingDelayDivisor, kLongRoundTrip);
+  const TimePoint previous_time = std::exchange(request_time_, get_time());
+  return previous_time >= get_time() - kSharingIntervalFactor * delay ? delay : Duration{};
 }
 
 void ClientConnection::reset() {
@@ -137,6 +148,7 @@ void ClientConnection::complete_header(PacketHeader& header) {
   header.timestamp_us = get_timestamp_us(get_time());
   header.window_kib = std::min(window_.get_bytes(), credit_bytes_) / 1024;
   header.path_packet_bytes = packet_bytes_;
+  if (is_path_long()) header.flags |= kFlagLongPath;
   if ((header.flags & kFlagWindowFull) != 0) window_.record_full_window();
 }
 

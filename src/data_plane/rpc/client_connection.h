@@ -84,6 +84,9 @@ class ClientConnection final : public Connection {
   void complete_header(PacketHeader& header) override;
   void on_sweep() override;
 
+  bool is_path_long() const { return window_.get_base_round_trip() >= kLongRoundTrip; }
+  Duration choose_sharing_delay();
+
   void start_handshake(Duration delay);
   void send_hello();
   void handle_refusal(Bytes body);
@@ -137,7 +140,8 @@ class ClientConnection final : public Connection {
   const Endpoint server_;
   TimePoint silence_start_;  // The first timeout of the latest silence.
   TimePoint udp_answer_time_;
-  TimePoint probe_time_;  // Of the last one that request_probe would have sent.
+  TimePoint request_time_ = kImmediately;  // Of the last request on a long path.
+  TimePoint probe_time_;                   // Of the last one that request_probe would have sent.
   std::array<TimePoint, 2> answered_probe_times_{};  // Of any size, and padded.
   std::array<Tag, 2> probe_tags_{};                  // Of the last probe over UDP, and over TCP.
   std::uint32_t sweep_count_ = 0;  // Since the path was last found to be the best possible.

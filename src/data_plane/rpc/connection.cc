@@ -6,8 +6,12 @@
 namespace keel::rpc {
 namespace {
 
-// Bulk messages stop waiting for their slack once they fill one GSO segment list.
-constexpr std::size_t kBatchBytes = 60 << 10;
+// A burst is the packets of one send with GSO. The kernel's time for a send, apart from that for
+// its bytes, equals that for 60 KiB. See journal/bulk-transfers.md.
+constexpr std::size_t kBurstBytesMax = 65'507;
+constexpr std::size_t kBurstPacketCountMax = 64;
+// Prompt messages with this many blocks stop waiting for others, because their packets are full.
+constexpr std::uint32_t kSharedBlockCountMax = 4;
 
 }  // namespace
 
@@ -17,14 +21,14 @@ Connection::Connection(Multiplexer& multiplexer, Role role)
       role_(role),
       id_(multiplexer.add_connection(*this)),
       receiver_(multiplexer.receiver_pools_),
-      timers_(std::make_unique<Timers>(*this)) {}
+      cold_(std::make_unique<ColdState>(*this)) {}
 
-Connection::Timers::Timers(Connection& connection)
-    : slack([&connection] {
+Connection::ColdState::ColdState(Connection& connection)
+    : slack_timer([&connection] {
         connection.waits_for_slack_ = false;
         connection.schedule_output();
       }),
-      loss([&connection] {
+      loss_timer([&connection] {
         connection.detect_losses();
         connection.schedule_output();
       }) {}
@@ -45,9 +49,9 @@ void Connection::end_session() {
   sender_.clear();
   receiver_.clear();
   received_packets_ = {};
-  timers_->slack.cancel();
-  timers_->loss.cancel();
-  is_ack_due_ = has_unacknowledged_input_ = waits_for_slack_ = false;
+  end_slack();
+  cold_->loss_timer.cancel();
+  is_ack_due_ = has_unacknowledged_input_ = false;
   multiplexer_.remove_connection(id_);
   id_ = multiplexer_.add_connection(*this);
 }
@@ -99,7 +103,7 @@ ReceiveResult Connection::receive_packet(const PacketHeader& header, Bytes packe
 
 void Connection::detect_losses() {
   const std::uint64_t lost_count = received_packets_.detect_losses(get_time());
-  multiplexer_.get_timers().schedule(timers_->loss, received_packets_.get_loss_deadline());
+  multiplexer_.get_timers().schedule(cold_->loss_timer, received_packets_.get_loss_deadline());
   if (lost_count == 0) return;
   is_ack_due_ = true;
   on_missing_packets(lost_count);
@@ -124,21 +128,26 @@ bool Connection::read_acknowledgment(const PacketHeader& header, Bytes& body,
   return true;
 }
 
-MessageId Connection::send_message(HeadParts head, const Buffer& data, const SendOptions& options) {
-  const bool is_first_unsent = sender_.get_unsent_bulk_bytes() == 0;
+MessageId Connection::send_message(HeadParts head, const Buffer& data, const SendOptions& options,
+                                   Duration slack) {
+  const bool is_first_unsent = sender_.get_unsent_bulk_bytes() == 0 && !sender_.has_prompt_output();
   const MessageId id = sender_.add_message(head, data, options);
-  if (options.urgency == Urgency::kBulk) {
-    const bool has_waited = waits_for_slack_;
-    waits_for_slack_ = (is_first_unsent || waits_for_slack_) && options.slack > Duration{} &&
-                       sender_.get_unsent_bulk_bytes() < kBatchBytes;
-    if (waits_for_slack_) {
-      multiplexer_.get_timers().schedule(timers_->slack, get_time() + options.slack);
-    } else if (has_waited) {
-      timers_->slack.cancel();
-    }
+  if (slack > Duration{} && (is_first_unsent || waits_for_slack_)) {
+    cold_->slack = is_first_unsent ? slack : std::min(slack, cold_->slack);
+    waits_for_slack_ = true;
+    multiplexer_.get_timers().schedule(cold_->slack_timer, get_time() + slack);
+    if (is_first_unsent) cold_->prompt_block_count = 0;
+    if (options.urgency == Urgency::kPrompt) cold_->prompt_block_count += data.get_block_count();
+    if (cold_->prompt_block_count >= kSharedBlockCountMax) end_slack();
+  } else {
+    end_slack();
   }
   schedule_output();
   return id;
+}
+
+void Connection::end_slack() {
+  if (std::exchange(waits_for_slack_, false)) cold_->slack_timer.cancel();
 }
 
 void Connection::request_ack() {
@@ -146,31 +155,60 @@ void Connection::request_ack() {
   schedule_output();
 }
 
+std::size_t Connection::get_burst_packet_count() const {
+  return std::min(kBurstBytesMax / packet_bytes_, kBurstPacketCountMax);
+}
+
+bool Connection::has_full_burst() const {
+  constexpr std::size_t kOverheadBytes =
+      sizeof(PacketHeader) + sizeof(FragmentHeader) + sizeof(Tag);
+  return sender_.get_unsent_bulk_bytes() >=
+         get_burst_packet_count() * (packet_bytes_ - kOverheadBytes);
+}
+
 void Connection::schedule_output() {
-  if (is_ack_due_ || sender_.has_prompt_output()) {
-    multiplexer_.schedule_output(*this, Urgency::kPrompt);
-  } else if (sender_.has_bulk_output() && !waits_for_slack_) {
-    multiplexer_.schedule_output(*this, Urgency::kBulk);
+  if (is_ack_due_ || sender_.has_lost_fragments() ||
+      (sender_.has_prompt_output() && !waits_for_slack_)) {
+    return multiplexer_.schedule_output(*this, OutputClass::kPrompt);
+  }
+  if (!sender_.has_bulk_output()) return;
+  if (has_full_burst()) {
+    multiplexer_.schedule_output(*this, OutputClass::kFull);
+  } else if (!waits_for_slack_) {
+    multiplexer_.schedule_output(*this, OutputClass::kPartial);
   }
 }
 
-std::size_t Connection::send_packets(std::ptrdiff_t& bulk_budget_bytes) {
-  if (std::exchange(waits_for_slack_, false)) timers_->slack.cancel();
+std::size_t Connection::send_packets(bool includes_bulk) {
+  const std::size_t burst_packet_count =
+      includes_bulk && sender_.has_bulk_output() ? get_burst_packet_count() : 0;
+  // The window is tested once a packet, because only full packets can share a burst. A large one is
+  // tested once a burst, because it would otherwise cut most bursts short.
+  const bool completes_burst = sender_.get_window_bytes() >= 2 * kBurstBytesMax;
   std::size_t byte_count = 0;
-  while (is_ack_due_ || sender_.has_prompt_output() ||
-         (sender_.has_bulk_output() && bulk_budget_bytes > 0)) {
-    if (!sender_.has_prompt_output() && sender_.has_bulk_output())
-      bulk_budget_bytes -= packet_bytes_;
+  for (std::size_t index = 0;; ++index) {
+    const bool is_in_burst = index < burst_packet_count && sender_.get_unsent_bulk_bytes() > 0;
+    const bool admits_bulk = !sender_.is_window_full() || (is_in_burst && completes_burst);
+    if (!is_ack_due_ && !sender_.has_prompt_output() && !(is_in_burst && admits_bulk)) break;
     const MutableBytes buffer = path_.port->start_packet(path_.peer, packet_bytes_);
     PacketHeader header = start_header(PacketType::kData);
     MutableBytes space =
         buffer.subspan(sizeof(header), packet_bytes_ - sizeof(header) - sizeof(Tag));
-    if (byte_count == 0 && has_missing_packets())
+    if (index == 0 && has_missing_packets())
       write_ack_ranges(received_packets_.get_ranges_after_losses(), header, space);
     is_ack_due_ = has_unacknowledged_input_ = false;
-    space = space.subspan(sender_.write_fragments(space, next_packet_number_, header.flags));
+    space = space.subspan(
+        sender_.write_fragments(space, admits_bulk, next_packet_number_, header.flags));
     finish_packet(header, buffer.first(packet_bytes_ - space.size()), *path_.port);
     byte_count += header.packet_bytes;
+  }
+  // The rest of the newest messages starts the next batch.
+  if (waits_for_slack_) {
+    cold_->slack_timer.cancel();
+    cold_->prompt_block_count = 0;
+    waits_for_slack_ = sender_.get_unsent_bulk_bytes() > 0;
+    if (waits_for_slack_)
+      multiplexer_.get_timers().schedule(cold_->slack_timer, get_time() + cold_->slack);
   }
   schedule_output();
   return byte_count;

@@ -45,7 +45,9 @@ class Connection : private MessageReceiver::Sink, public ListNode<OutputTag> {
 
   // Counts every result but kAccepted.
   ReceiveResult receive_packet(const PacketHeader& header, Bytes packet, const Path& source);
-  MessageId send_message(HeadParts head, const Buffer& data, const SendOptions& options);
+  // The message waits for up to `slack`, which replaces that of `options`.
+  MessageId send_message(HeadParts head, const Buffer& data, const SendOptions& options,
+                         Duration slack);
   // Sends a packet without fragments at once, padded to `packet_bytes`. Returns its tag.
   Tag send_control_packet(PacketType type, const Path& path, std::size_t packet_bytes = 0);
   // Has the peer's packets acknowledged without waiting for a message to carry that.
@@ -80,18 +82,23 @@ class Connection : private MessageReceiver::Sink, public ListNode<OutputTag> {
   friend class Multiplexer;
 
   // A lone exchange does not touch them.
-  struct Timers {
-    explicit Timers(Connection& connection);
+  struct ColdState {
+    explicit ColdState(Connection& connection);
 
-    Timer slack;
-    Timer loss;
+    Timer slack_timer;
+    Timer loss_timer;
+    Duration slack{};  // The lowest of the messages since the output was last empty.
+    std::uint32_t prompt_block_count = 0;  // Of the messages that wait for their slack.
   };
 
   void detect_losses();
   bool read_acknowledgment(const PacketHeader& header, Bytes& body, MessageSender::AckResult& ack);
-  // Sends all prompt output, and bulk output until `bulk_budget_bytes` is used up. Returns the
-  // bytes.
-  std::size_t send_packets(std::ptrdiff_t& bulk_budget_bytes);
+  std::size_t get_burst_packet_count() const;
+  bool has_full_burst() const;
+  void end_slack();
+  // Sends all prompt output. If `includes_bulk` is set, bulk output fills the rest of the first
+  // burst, and otherwise only that of the last packet. Returns the bytes.
+  std::size_t send_packets(bool includes_bulk);
   PacketHeader start_header(PacketType type);
   static void write_ack_ranges(std::span<const NumberSet::Range> ranges, PacketHeader& header,
                                MutableBytes& space);
@@ -100,13 +107,14 @@ class Connection : private MessageReceiver::Sink, public ListNode<OutputTag> {
   const Role role_;
   bool is_ack_due_ = false;
   bool has_unacknowledged_input_ = false;
-  bool waits_for_slack_ = false;
+  bool waits_for_slack_ = false;  // All unsent messages have slack, and none has used it up.
+  OutputClass output_class_ = OutputClass::kPrompt;  // Of the list that the connection is in.
   std::uint32_t id_;
   std::uint32_t peer_id_ = 0;
   std::uint64_t next_packet_number_ = kFirstNumber;
   ReplayWindow received_packets_;
   MessageReceiver receiver_;
-  const std::unique_ptr<Timers> timers_;
+  const std::unique_ptr<ColdState> cold_;
   PacketKey key_;
 };
 

@@ -14,8 +14,9 @@ inline constexpr std::size_t kHeadBytesMax = 24 << 10;
 
 enum class Urgency : std::uint8_t {
   kBulk,  // It waits for the congestion window and the server's credit.
-  // It leaves at once. The caller limits the rate of such messages, for example to a volume's
-  // reservation, which may thus always have its rate times the round trip in flight.
+  // It leaves at once, except as kFlagLongPath allows. The caller limits the rate of such messages,
+  // for example to a volume's reservation, which may thus always have its rate times the round trip
+  // in flight.
   kPrompt,
 };
 
@@ -44,6 +45,8 @@ struct SendOptions {
   MessageId predecessor{};
   // How long a bulk message may wait for others to share its packets.
   Duration slack{};
+
+  Duration get_slack() const { return urgency == Urgency::kBulk ? slack : Duration{}; }
 };
 
 // A received message. It is valid until its handler returns.

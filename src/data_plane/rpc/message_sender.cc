@@ -55,11 +55,9 @@ void MessageSender::promote_predecessors(MessageId predecessor) {
   }
 }
 
-std::size_t MessageSender::write_fragments(MutableBytes space, std::uint64_t packet_number,
-                                           std::uint8_t& flags) {
+std::size_t MessageSender::write_fragments(MutableBytes space, bool admits_bulk,
+                                           std::uint64_t packet_number, std::uint8_t& flags) {
   const std::size_t space_bytes = space.size();
-  // The window is tested once a packet, because only full packets can share a GSO segment list.
-  const bool admits_bulk = !is_window_full();
   const std::uint32_t previous_bulk_bytes = bulk_bytes_in_flight_;
   while (has_prompt_output() || (admits_bulk && unsent_bulk_bytes_ > 0)) {
     if (space.size() <= sizeof(FragmentHeader)) {

@@ -68,15 +68,18 @@ class MessageSender {
   // Limits the bytes of bulk messages in flight. One packet may exceed it, so zero stops nothing.
   void set_window_bytes(std::uint32_t window_bytes) { window_bytes_ = std::max(window_bytes, 1U); }
   bool is_window_full() const { return bulk_bytes_in_flight_ >= window_bytes_; }
-  bool has_prompt_output() const { return !prompt_queue_.empty() || !lost_fragments_.empty(); }
+  std::uint32_t get_window_bytes() const { return window_bytes_; }
+  bool has_lost_fragments() const { return !lost_fragments_.empty(); }
+  bool has_prompt_output() const { return !prompt_queue_.empty() || has_lost_fragments(); }
   bool has_bulk_output() const { return unsent_bulk_bytes_ > 0 && !is_window_full(); }
   std::uint64_t get_unsent_bulk_bytes() const { return unsent_bulk_bytes_; }
   // Returns the memory of all messages that are not entirely acknowledged.
   std::uint64_t get_held_bytes() const { return held_bytes_; }
 
   // Fills `space` as far as there is output, and returns the bytes used. It sets the `flags` of the
-  // packet's header that concern the window.
-  std::size_t write_fragments(MutableBytes space, std::uint64_t packet_number, std::uint8_t& flags);
+  // packet's header that concern the window, which only the caller enforces, by `admits_bulk`.
+  std::size_t write_fragments(MutableBytes space, bool admits_bulk, std::uint64_t packet_number,
+                              std::uint8_t& flags);
 
   // See PacketHeader::tracked_from.
   std::uint64_t get_tracked_from(std::uint64_t next_packet_number) const {

@@ -10,8 +10,10 @@ namespace {
 
 using qos::CoreScheduler;
 
-// The bulk output of a send step of the normal length.
-constexpr std::ptrdiff_t kStepBytes = 64 << 10;
+// Once a step has sent this much prompt output, no bulk output joins it.
+constexpr std::size_t kPromptStepBytes = 32 << 10;
+// The kernel's time for a send, apart from that for its bytes.
+constexpr Duration kSendCost = 4us;
 constexpr std::size_t kSweepStepConnectionCount = 64;
 
 // The estimated CPU time of a packet in the kernel and here, for the CoreScheduler.
@@ -147,35 +149,55 @@ Duration Multiplexer::receive_packets(Port& port) {
     }
   }
   statistics_.received_packet_count += packets.size();
-  return get_packet_cost(packets.size(), byte_count) + send_packets(prompt_connections_);
+  return get_packet_cost(packets.size(), byte_count) + send_prompt_output();
 }
 
-void Multiplexer::schedule_output(Connection& connection, Urgency urgency) {
-  if (urgency == Urgency::kPrompt) connection.unlink();
-  link_once(urgency == Urgency::kPrompt ? prompt_connections_ : bulk_connections_, connection);
+void Multiplexer::schedule_output(Connection& connection, OutputClass output_class) {
+  if (connection.is_linked() && connection.output_class_ <= output_class) return;
+  connection.unlink();
+  connection.output_class_ = output_class;
+  get_output_list(output_class).push_back(connection);
   if (!is_in_job_) schedule_jobs();
 }
 
-Duration Multiplexer::send_packets(OutputList& list) {
+// The steps that produce prompt messages bound them. Were they to queue here, they would starve
+// bulk.
+Duration Multiplexer::send_prompt_output() {
   is_in_job_ = true;
-  std::ptrdiff_t bulk_budget_bytes = scheduler_.get_step_scale() * kStepBytes;
   const std::uint64_t previous_packet_count = statistics_.sent_packet_count;
   std::size_t byte_count = 0;
-  // The steps that produce prompt messages bound them. Were they to queue here, they would starve
-  // bulk.
-  while (!list.empty() && (&list == &prompt_connections_ || bulk_budget_bytes > 0))
-    byte_count += take_front(list).send_packets(bulk_budget_bytes);
+  for (OutputList& list = get_output_list(OutputClass::kPrompt); !list.empty();)
+    byte_count += take_front(list).send_packets(/*includes_bulk=*/byte_count < kPromptStepBytes);
   flush_ports();
   is_in_job_ = false;
   schedule_jobs();
   return get_packet_cost(statistics_.sent_packet_count - previous_packet_count, byte_count);
 }
 
+// The connections take turns. A flush after each burst keeps the port's buffer in the cache.
+Duration Multiplexer::send_bulk_output(OutputClass output_class, qos::Job& job) {
+  is_in_job_ = true;
+  OutputList& list = get_output_list(output_class);
+  Duration cost{};
+  while (!list.empty() && cost < scheduler_.get_step_scale() * CoreScheduler::kStepCost / 2) {
+    cost += kSendCost + Duration{take_front(list).send_packets(/*includes_bulk=*/true) / 8};
+    flush_ports();
+  }
+  is_in_job_ = false;
+  if (!list.empty()) scheduler_.schedule(job, qos::Priority::kBulk);
+  schedule_jobs();
+  return cost;
+}
+
 void Multiplexer::schedule_jobs() {
-  if (!prompt_connections_.empty() || has_queued_packets_)
+  using enum OutputClass;
+  if (!get_output_list(kPrompt).empty() || has_queued_packets_)
     scheduler_.schedule(prompt_job_, qos::Priority::kHighest);
-  if (!bulk_connections_.empty())
-    scheduler_.schedule(bulk_job_, qos::Priority::kBulk, CoreScheduler::kBatchDelay);
+  // Full bursts go ahead of the steps that produce more, while their data is in the cache.
+  if (!get_output_list(kFull).empty())
+    scheduler_.schedule(full_job_, qos::Priority::kBulk, -CoreScheduler::kBatchDelay);
+  if (!get_output_list(kPartial).empty())
+    scheduler_.schedule(partial_job_, qos::Priority::kBulk, CoreScheduler::kBatchDelay);
 }
 
 // Visits each connection once in kSweepInterval, in steps that delay no request.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <list>
 #include <memory>
 #include <vector>
@@ -24,6 +25,13 @@ struct Path {
 
 // The tag of the lists of Connections that wait to send.
 struct OutputTag;
+
+// What a connection has to send, in the order of urgency.
+enum class OutputClass : std::uint8_t {
+  kPrompt,   // Prompt messages, lost fragments or an acknowledgment.
+  kFull,     // Bulk messages that fill a burst.
+  kPartial,  // Fewer. While the core has other work, more may join them.
+};
 
 // What a Client and a Server have in common: the ports of one core, the jobs that receive from and
 // send to them, and the table that finds a packet's connection. Only that core may use it.
@@ -87,8 +95,12 @@ class Multiplexer {
   using OutputList = IntrusiveList<Connection, OutputTag>;
 
   Duration receive_packets(Port& port);
-  void schedule_output(Connection& connection, Urgency urgency);
-  Duration send_packets(OutputList& list);
+  OutputList& get_output_list(OutputClass output_class) {
+    return output_lists_[static_cast<std::size_t>(output_class)];
+  }
+  void schedule_output(Connection& connection, OutputClass output_class);
+  Duration send_prompt_output();
+  Duration send_bulk_output(OutputClass output_class, qos::Job& job);
   void schedule_jobs();
   void sweep_connections();
 
@@ -97,12 +109,12 @@ class Multiplexer {
   std::list<Port> ports_;
   std::vector<Connection*> connections_;
   std::vector<std::uint16_t> free_indexes_;
-  OutputList prompt_connections_;
-  OutputList bulk_connections_;
+  std::array<OutputList, 3> output_lists_;  // By OutputClass.
   bool is_in_job_ = false;  // The job sends the prompt output and flushes before it ends.
   bool has_queued_packets_ = false;
-  qos::Job prompt_job_{[this] { return send_packets(prompt_connections_); }};
-  qos::Job bulk_job_{[this] { return send_packets(bulk_connections_); }};
+  qos::Job prompt_job_{[this] { return send_prompt_output(); }};
+  qos::Job full_job_{[this] { return send_bulk_output(OutputClass::kFull, full_job_); }};
+  qos::Job partial_job_{[this] { return send_bulk_output(OutputClass::kPartial, partial_job_); }};
   std::size_t sweep_index_ = 0;
   Timer sweep_timer_{[this] { sweep_connections(); }};
 };

@@ -29,7 +29,11 @@ ServerConnection::~ServerConnection() {
 MessageId ServerConnection::send_reply(HeadParts head, const Buffer& data,
                                        const SendOptions& options) {
   if (is_closed_) return {};
-  const MessageId id = send_message(head, data, options);
+  Duration slack = options.get_slack();
+  // The replies to requests that shared a packet mostly follow each other closely.
+  if (options.urgency == Urgency::kPrompt && --unanswered_prompt_count_ > 0 && is_path_long_)
+    slack = kLongRoundTrip / kSharingDelayDivisor;
+  const MessageId id = send_message(head, data, options, slack);
   update_held_bytes();
   return id;
 }
@@ -51,6 +55,7 @@ void ServerConnection::report_violation() {
 void ServerConnection::on_message(const Message& message) {
   if (is_closed_) return;
   if (!handler_) handler_ = server_.create_handler_(*this);
+  if (message.urgency == Urgency::kPrompt) ++unanswered_prompt_count_;
   handler_->on_request(message);
 }
 
@@ -61,6 +66,7 @@ void ServerConnection::on_arrival(const Arrival& arrival) {
   if (arrival.is_newest) {
     receive_time_ = get_time();
     client_timestamp_us_ = header.timestamp_us;
+    is_path_long_ = (header.flags & kFlagLongPath) != 0;
     sender_.set_window_bytes(header.window_kib * 1024U);
     packet_bytes_ = std::clamp<std::size_t>(header.path_packet_bytes, kBasePacketBytes,
                                             io::PacketPort::kPacketBytesMax);

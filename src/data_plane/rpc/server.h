@@ -60,6 +60,8 @@ class ServerConnection final : public Connection {
   bool is_authenticated_ = false;
   bool is_closed_ = false;
   bool has_large_loss_ = false;  // See kFlagLargeLoss.
+  bool is_path_long_ = false;    // See kFlagLongPath.
+  std::uint32_t unanswered_prompt_count_ = 0;
 
   const TimePoint start_time_;
   const Greeting hello_;

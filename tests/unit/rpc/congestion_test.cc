@@ -166,7 +166,8 @@ TEST_P(CongestionTest, ReservationPassesALongLinkWithoutWaiting) {
   connect(20ms);
   caller.start_open_loop(get_small_call(), 20us, 5000);
   ASSERT_TRUE(caller.wait_until_answered());
-  EXPECT_LE(to_microseconds(caller.get_latency(1)), 20'200);
+  // A request waits for at most kLongRoundTrip to share a packet, and never for the window.
+  EXPECT_LE(to_microseconds(caller.get_latency(1) - kLongRoundTrip), 20'200);
   EXPECT_EQ(caller.late_count, 0);
 }
 

@@ -71,6 +71,44 @@ TEST_F(DeliveryTest, BulkRequestsWaitForTheirSlackUnlessAPromptOneLeaves) {
   ASSERT_TRUE(caller.wait_until_answered(200us));
 }
 
+TEST_F(DeliveryTest, FullBurstLeavesAtOnceAndItsRestWaitsForTheSlack) {
+  connect();
+  const auto& packets = record_packets();
+  Call call = kBulkWrite;
+  call.slack = 2ms;
+  caller.post_calls(call);
+  world.loop.run_for(1900us);
+  const auto is_full = [](const Packet& packet) {
+    return packet.bytes.size() == io::PacketPort::kPacketBytesMax;
+  };
+  EXPECT_EQ(std::ranges::count_if(packets, is_full), 7);
+  EXPECT_EQ(caller.get_unanswered_count(), 1);
+  ASSERT_TRUE(caller.wait_until_answered(200us));
+}
+
+TEST_F(DeliveryTest, FrequentRequestsOnALongPathSharePackets) {
+  world.network.set_host_link(kClientHost, {.delay = 1500us});
+  connect(3ms);
+  const auto& packets = record_packets();
+  for (const Duration service_time : {20us, 85us})
+    caller.start_open_loop({.service_time = service_time}, 200us, 1000);
+  ASSERT_TRUE(caller.wait_until_answered());
+  EXPECT_LE(packets.size(), 2000 / 2);
+  EXPECT_LE(to_microseconds(caller.get_latency(1)), 3050 + 85 + 3050 / 8 + 125 + 20);
+  EXPECT_EQ(caller.late_count, 0);
+}
+
+TEST_F(DeliveryTest, RareRequestsOnALongPathDoNotWait) {
+  world.network.set_host_link(kClientHost, {.delay = 1500us});
+  connect(3ms);
+  for (int index = 0; index < 10; ++index) {
+    caller.post_calls(kRead);
+    world.loop.run_for(2ms);
+  }
+  ASSERT_TRUE(caller.wait_until_answered());
+  EXPECT_LE(to_microseconds(caller.get_latency(1)), 3050 + 85 + 20);
+}
+
 TEST_F(DeliveryTest, LargestMessagesArriveInTheSmallestPackets) {
   set_network(1280);
   connect();
