@@ -111,14 +111,12 @@ Correlated failures dominate both. The loss of 4 of 400 nodes at once destroys 2
 
 ## What remains
 
-- **`keel volume update --copies`** does not exist. A conversion changes the size of a majority, so it needs joint views of both layouts,
-  and `Quorum` has one layout. Until then, a clone keeps its parent's copies, and a change to a tier with more is refused.
-- The million seeds, the independent promise check with pairs of faults under load, and the main job with two nodes killed.
+- The million seeds, and the independent promise check with pairs of faults under load.
 - One member of a stripe at a time may be in maintenance, and a drain waits while another member is down. Two would be safe.
 - A stripe rebuilds two lost replicas one after the other. The controller assumes that the first intact replica is the source, while the
   holder takes the first in its quorum, so `rebuilds_per_store` may count a copy at the wrong source.
 - If two stale replicas cannot store their syncs, reads wait and are not combined.
 - A full witness that the quorum needs is not exchanged for the other one, unless that is already current.
-- `reservable_iops` in the status assumes two copies, and a quota counts a volume's size whatever its copies.
-- With two copies, a holder does not yet replace a lost witness inside its view, the wait after a power loss is unchanged, and so
-  are the speed and order of rebuilds.
+
+Later entries cover [conversions](conversion.md), [the lost witness](witness-replacement.md) and
+[the wait after a power loss](wait-after-power-loss.md).

@@ -115,3 +115,71 @@ def test_restore_finds_all_five_members(start_cluster, tmp_path, is_attached):
     for node in cluster.get_stripe_nodes("data")[:2]:
         cluster.run_dev("kill", node)
     disk.verify_volume()
+
+
+def test_fio_verifies_during_conversions_in_both_directions(start_cluster, start_process, tmp_path):
+    cluster = start_cluster(media="ram", nodes=5)
+    cluster.create_volume("data", "16MiB", stripes=4)
+    first_replica = cluster.get_stripe_nodes("data")[0]
+    fio_command = [
+        "fio", "--name=verify", "--ioengine=nbd", f"--uri={cluster.attach_volume('data')}",
+        "--rw=randwrite", "--bs=4k", "--size=16m", "--iodepth=16", "--verify=crc32c",
+        "--verify_fatal=1"]
+
+    fio = start_process(*fio_command, "--rate_iops=,600", "--verify_backlog=256", cwd=tmp_path)
+    wait_until(lambda: cluster.get_node_counter(first_replica, "write_count"), "fio writes")
+    for copy_count in 3, 2, 3:
+        volume = cluster.query_json("volume", "update", "data", "--copies", copy_count, "--wait",
+                                    TIMEOUT_SECONDS - 10)
+        assert volume["copy_count"] == copy_count
+        assert {len(stripe["members"]) for stripe in volume["stripes"]} == {2 * copy_count - 1}
+    assert fio.wait(TIMEOUT_SECONDS) == 0
+
+    cluster.wait_until_healthy()
+    for node in cluster.get_stripe_nodes("data")[:2]:
+        cluster.run_dev("kill", node)
+    run_command(*fio_command, "--verify_only", cwd=tmp_path)
+
+
+def test_conversion_keeps_an_attached_snapshot_and_survives_crashes(start_cluster):
+    cluster = start_cluster(media="ram", nodes=5)
+    cluster.create_volume("data", "8MiB", stripes=2)
+    disk = CheckedDisk(cluster.attach_volume("data"))
+    disk.fill_volume()
+    cluster.run_keel("snapshot", "create", "data", "first")
+    snapshot = CheckedDisk(cluster.attach_volume("data@first"))
+    snapshot.expected_data[:] = disk.expected_data
+    disk.write_random_blocks(100)
+    cluster.detach_volume("data")
+
+    source_node = cluster.get_stripe_nodes("data")[0]
+    cluster.run_dev("kill", source_node)
+    assert cluster.query_json("volume", "update", "data", "--copies=3")["pending_copy_count"] == 3
+    cluster.run_dev("kill", "controller-0")
+    for process in source_node, "controller-0":
+        cluster.run_dev("start", process)
+    cluster.wait_until_healthy()
+    cluster.run_keel("volume", "update", "data", "--copies=3", "--wait", TIMEOUT_SECONDS - 10)
+    cluster.wait_until_healthy()
+
+    disk.connect(cluster.attach_volume("data"))
+    cluster.wait_until_healthy()
+    for node in cluster.get_stripe_nodes("data")[:2]:
+        cluster.run_dev("kill", node)
+    disk.verify_volume()
+    snapshot.verify_volume()
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_two_copies_continue_without_a_replica_and_the_witness(start_cluster, fault):
+    cluster = start_cluster(media="ram", nodes=4)
+    cluster.create_volume("data", "8MiB", stripes=1)
+    disk = CheckedDisk(cluster.attach_volume("data"))
+    disk.fill_volume()
+    cluster.wait_until_healthy()
+    _, replica, witness = cluster.get_stripe_nodes("data")
+    for node in replica, witness:
+        cluster.run_dev(fault, node)
+    disk.write_random_blocks(100)
+    disk.verify_volume()
+    assert witness not in cluster.get_stripe_nodes("data")

@@ -96,7 +96,8 @@ struct ClusterStatus {
   std::uint64_t degraded_stripe_count = 0;
   std::uint64_t unavailable_stripe_count = 0;
   std::uint64_t replacement_count = 0;  // Stripes that have a candidate, other than for a move.
-  // These members move for the rebalancer, or for a volume's increase.
+  // These members move for the rebalancer or for a volume's increase, or are third copies that are
+  // being added.
   std::uint64_t moving_member_count = 0;
   // Shards whose reserved demand was above their capacity at their last heartbeat.
   std::uint64_t overloaded_shard_count = 0;
@@ -111,8 +112,10 @@ struct ClusterStatus {
   std::uint64_t reserved_iops = 0;       // The sum of all volumes' reservations.
   // reserved_iops plus what admission would still accept in evenly spread volumes.
   std::uint64_t reservable_iops = 0;
+  // The same if those volumes have three copies.
+  std::uint64_t three_copy_reservable_iops = 0;
   std::uint64_t capacity_bytes = 0;
-  std::uint64_t booked_bytes = 0;  // Both replicas count, as in used_bytes.
+  std::uint64_t booked_bytes = 0;  // All replicas count, as in used_bytes.
   std::uint64_t used_bytes = 0;
 };
 

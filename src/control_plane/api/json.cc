@@ -23,7 +23,7 @@ KEEL_JSON_FIELDS(CreateVolumeRequest, name, size_bytes, tier, reservation_iops, 
                  copy_count, labels);
 KEEL_JSON_FIELDS(UpdateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
                  limit_bytes_per_second, weight, reset_rates, request_id, volume_id, new_name,
-                 labels, removed_label_keys);
+                 labels, removed_label_keys, copy_count);
 KEEL_JSON_FIELDS(CreationPreview, size_bytes, tier, qos, stripe_count, further_volume_count,
                  refusal);
 KEEL_JSON_FIELDS(AssignmentRequest, volume_id, host_name, request_id, is_forced);
@@ -33,14 +33,14 @@ KEEL_JSON_FIELDS(VolumeInfo, name, tenant, volume_id, size_bytes, tier, qos, p99
                  stripe_count, copy_count, health, holder, is_held_for_repair, lease_epoch,
                  overrides, pending_allocation, is_update_pending, origin, snapshot_count,
                  attach_epoch, standby_holder, host_names, predecessors, successor, stripes,
-                 standby_attach_epoch, source_holder, lineage_id, labels);
+                 standby_attach_epoch, source_holder, lineage_id, labels, pending_copy_count);
 KEEL_JSON_FIELDS(VolumePage, volumes, next_start_after);
 
 KEEL_JSON_FIELDS(MeteredVolume, name, tenant, volume_id, tier, copy_count, size_bytes,
                  reservation_iops, allocated_bytes, io);
 KEEL_JSON_FIELDS(MeteredVolumePage, volumes, next_start_after);
 KEEL_JSON_FIELDS(MeteredTenant, name, volume_count, size_bytes, reservation_iops, allocated_bytes,
-                 io);
+                 io, three_copy_size_bytes, three_copy_allocated_bytes);
 
 KEEL_JSON_FIELDS(LostStripe, stripe_index, node_name, is_stale, doubtful_snapshots, predecessor);
 KEEL_JSON_FIELDS(SalvageRequest, volume_id);
@@ -77,13 +77,14 @@ KEEL_JSON_FIELDS(wire::StripeGrant, capability, signature, endpoints, membership
                  needs_inspection, volume_size_bytes, avoided_slot, p99_budget_us, last_snapshot_id,
                  is_snapshot_pending, member_progress, member_signatures, attach_epoch,
                  is_handover_requested, is_progress_complete, abandoned_members, first_generations,
-                 given_up_slots, standby);
+                 given_up_slots, standby, leaving_slots);
 KEEL_JSON_FIELDS(wire::Lease, volume_id, lease_epoch, size_bytes, volume_key, is_takeover, stripes,
                  holder, volume_name, tenant, base_snapshots, is_standby, lineage_id);
 KEEL_JSON_FIELDS(LeaseDigest, digest);
 KEEL_JSON_FIELDS(wire::StripeReport, is_clean, is_available, lost_member_ids,
                  swap_membership_version, excluded_slots, snapshot, member_progress, awaited_member,
-                 full_member_id, is_isolated, needs_replica_renewal, confirmed_generations);
+                 full_member_id, is_isolated, needs_replica_renewal, confirmed_generations,
+                 is_converting, needs_witness);
 KEEL_JSON_FIELDS(wire::Suspension, holder, is_standby, has_requests);
 KEEL_JSON_FIELDS(wire::LeaseReport, volume_id, lease_epoch, report_number, is_releasable, stripes,
                  attach_epoch, is_exclusive, suspension, io_totals);
@@ -128,8 +129,9 @@ KEEL_JSON_FIELDS(ClusterStatus, is_healthy, problems, leader, revision, heartbea
                  node_count, up_node_count, volume_count, attached_volume_count, stripe_count,
                  unconfirmed_stripe_count, degraded_stripe_count, unavailable_stripe_count,
                  replacement_count, moving_member_count, overloaded_shard_count, capacity_iops,
-                 overcommitted_iops, reserved_iops, reservable_iops, capacity_bytes, booked_bytes,
-                 used_bytes, recovery, restore, feature_level, releases);
+                 overcommitted_iops, reserved_iops, reservable_iops, three_copy_reservable_iops,
+                 capacity_bytes, booked_bytes, used_bytes, recovery, restore, feature_level,
+                 releases);
 KEEL_JSON_FIELDS(UpgradeRequest, feature_level, ignores_down_daemons);
 KEEL_JSON_FIELDS(UpgradeResult, feature_level);
 

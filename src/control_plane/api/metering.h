@@ -40,6 +40,9 @@ struct MeteredTenant {
   std::uint64_t reservation_iops = 0;
   std::uint64_t allocated_bytes = 0;
   IoTotals io;  // It includes deleted volumes and the reads of attached snapshots.
+  // The parts of size_bytes and allocated_bytes that have three copies.
+  std::uint64_t three_copy_size_bytes = 0;
+  std::uint64_t three_copy_allocated_bytes = 0;
 };
 
 }  // namespace keel::api

@@ -67,7 +67,7 @@ struct CreateVolumeRequest {
   std::optional<std::string> origin;
   // Assigns the volume to this compute host, and places it on that host's stores.
   std::optional<std::string> host_name;
-  // Defaults to the tier's. A clone has its parent's.
+  // Defaults to the tier's. A clone starts with its parent's, and is converted if this differs.
   std::optional<std::uint32_t> copy_count;
   std::vector<Label> labels;
 };
@@ -115,6 +115,8 @@ struct UpdateVolumeRequest {
   std::optional<std::string> new_name;
   std::vector<Label> labels;  // These are added, or replace those with their keys.
   std::vector<std::string> removed_label_keys;
+  // Without it, a volume that has its tier's copy_count gets that of a new tier.
+  std::optional<std::uint32_t> copy_count;
 };
 
 // Adds a compute host to a volume's host_names, or removes it.
@@ -186,7 +188,8 @@ struct VolumeInfo {
   // An increase that is admitted, and takes effect once members have moved to stores with free
   // capacity.
   std::optional<Allocation> pending_allocation;
-  // There is a pending_allocation, or the holder has not confirmed the latest update.
+  // There is a pending_allocation or a pending_copy_count, or the holder has not confirmed the
+  // latest update.
   bool is_update_pending = false;
   std::optional<std::string> origin;  // The snapshot of a clone, which may have been deleted since.
   std::uint32_t snapshot_count = 0;
@@ -202,6 +205,7 @@ struct VolumeInfo {
   std::optional<std::string> source_holder;        // Of a live migration: holder or standby_holder.
   std::optional<VolumeId> lineage_id;              // The volume_id before the first rollback.
   std::vector<Label> labels;                       // Sorted by key.
+  std::optional<std::uint32_t> pending_copy_count;  // The volume is being converted to it.
 };
 
 // The volumes that a listing covers.

@@ -61,6 +61,9 @@ void add_capacity_metrics(MetricSet& metrics, const api::ClusterStatus& status) 
                     status.reserved_iops);
   metrics.add_gauge("keel_cluster_reservable_iops", "The sum that admission would accept.",
                     status.reservable_iops);
+  metrics.add_gauge("keel_cluster_three_copy_reservable_iops",
+                    "The sum that admission would accept if further volumes had three copies.",
+                    status.three_copy_reservable_iops);
   metrics.add_gauge("keel_cluster_capacity_bytes", "The space of the active nodes that are up.",
                     status.capacity_bytes);
   metrics.add_gauge("keel_cluster_booked_bytes", "The space that admission has booked on them.",

@@ -22,12 +22,13 @@ void log_volume_change(const ClusterState& state, const VolumeRecord& volume) {
     const std::optional<Candidate>& candidate = volume.stripes[index].candidate;
     if (candidate == previous.stripes[index].candidate) continue;
     if (candidate) {
-      logging::log_info("replacing a member",
-                        {{"tenant", volume.tenant},
-                         {"volume", volume.name},
-                         {"stripe_index", index},
-                         {"slot", candidate->replaced_slot},
-                         {"node", state.get_store(candidate->member.store_id).node_name}});
+      logging::log_info(
+          volume.stripes[index].is_adding_copy() ? "adding a third copy" : "replacing a member",
+          {{"tenant", volume.tenant},
+           {"volume", volume.name},
+           {"stripe_index", index},
+           {"slot", candidate->replaced_slot},
+           {"node", state.get_store(candidate->member.store_id).node_name}});
     } else {
       logging::log_info(
           "cancelling a candidate",

@@ -19,9 +19,9 @@ static_assert(kBatchStripeCountMax <= api::kBatchReportCountMax);
 // A claim may take a transaction of its own, and all of a batch must end within the timeout.
 constexpr std::size_t kBatchClaimCountMax = 64;
 
-bool requests_swap(const wire::LeaseReport& report) {
+bool is_urgent(const wire::LeaseReport& report) {
   return std::ranges::any_of(report.stripes, [](const wire::StripeReport& stripe) {
-    return stripe.swap_membership_version.has_value();
+    return stripe.swap_membership_version || stripe.needs_witness;
   });
 }
 
@@ -51,8 +51,7 @@ void LeaseReporter::remove_report(std::shared_ptr<LeaseListener> listener) {
 void LeaseReporter::add_change(Change change, bool is_immediate) {
   {
     const std::scoped_lock lock(mutex_);
-    if (change.report)
-      schedule_.record_change(BootClock::now(), requests_swap(change.report->report));
+    if (change.report) schedule_.record_change(BootClock::now(), is_urgent(change.report->report));
     if (is_immediate) schedule_.request_immediate_call();
     changes_.push_back(std::move(change));
   }

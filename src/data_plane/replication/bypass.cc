@@ -29,7 +29,8 @@ std::optional<std::uint32_t> Bypass::find_stalled_replica() const {
   const SlotSet stalled_slots = group_.filter_slots(replica_slots, is_stalled);
   const wire::StripeGrant& grant = group_.get_grant();
   if (stalled_slots.empty() || !group_.get_quorum().is_clean() ||
-      grant.capability.has_candidate() || grant.avoided_slot || list_ready_witnesses().empty()) {
+      grant.capability.has_candidate() || grant.leaving_slots || grant.avoided_slot ||
+      list_ready_witnesses().empty()) {
     return std::nullopt;
   }
   const std::uint32_t stalled_slot = std::ranges::max(stalled_slots, {}, [&](std::uint32_t slot) {

@@ -76,6 +76,7 @@ Holder::Holder(HolderContext& context, HolderObserver& observer,
       writes_(group_, recovery_, bypass_),
       snapshots_([this](StripeOperation& operation) { submit(operation); },
                  [this] { request_step(); }),
+      witness_replacement_(group_),
       takeover_(std::make_unique<Takeover>(group_, context.buffer_pool)),
       rejoin_timeout_(kRejoinTimeoutMin) {
   context.hedge_budget.add_stripe();
@@ -103,8 +104,8 @@ void Holder::submit(StripeOperation& operation) {
   if (operation.is_conforming()) context_.hedge_budget.record_conforming_request();
   priority_ = operation.priority;
   activity_time_ = group_.get_time();
-  needs_step_ |=
-      !group_.is_connected() || !writes_.has_sequences_left() || idle_failover_time_ != kNever;
+  needs_step_ |= !group_.is_connected() || !writes_.has_sequences_left() ||
+                 idle_failover_time_ != kNever || witness_replacement_.awaits_request();
   link_once(context_.runnable, *this);
 }
 
@@ -153,8 +154,10 @@ void Holder::update_grant(const wire::StripeGrant& grant) {
     return;
   }
   const bool has_new_membership = grant.membership_version > current.membership_version;
+  const bool has_new_layout = grant.capability.get_layout() != group_.get_layout();
   if (has_new_membership) {
-    if (group_.get_quorum().is_joint()) set_state(State::kViewBroken);
+    if (!takeover_ && (has_new_layout || group_.get_quorum().is_joint()))
+      set_state(State::kViewBroken);
     repair_.abandon_attempt();
     combined_reads_.stop();
     bypass_.stop();
@@ -171,10 +174,17 @@ void Holder::update_grant(const wire::StripeGrant& grant) {
       grant.avoided_slot && group_.get_quorum().contains(*grant.avoided_slot);
   const bool has_restarted_member = grant.first_generations != current.first_generations;
   for (const std::uint32_t slot : group_.get_link_slots()) {
-    if (grant.first_generations[slot] != current.first_generations[slot])
+    if (has_new_layout || grant.first_generations[slot] != current.first_generations[slot])
       group_.get_link(slot).is_confirmed = false;
   }
   group_.set_grant(grant);
+  // Only a read-only stripe changes its layout during a takeover.
+  if (has_new_layout && takeover_) {
+    takeover_ = std::make_unique<Takeover>(group_, context_.buffer_pool);
+  } else if (has_new_layout) {
+    // check_view would count this change as a failover.
+    if (const std::optional<Quorum> best = group_.choose_quorum()) propose_view(*best);
+  }
   needs_connection_ =
       !group_.is_connected() && (needs_connection_ || grant.needs_inspection ||
                                  has_new_membership || must_change_quorum || has_restarted_member);
@@ -341,7 +351,7 @@ void Holder::check_view() {
   }
   const std::optional<Quorum> best = group_.choose_quorum();
   const TimePoint idle_failover_time = std::exchange(idle_failover_time_, kNever);
-  if (!best || prefers_bypass()) return;
+  if (check_provisional_view(best) || !best || prefers_bypass()) return;
 
   const QuorumDefects defects = group_.count_defects(group_.get_quorum());
   const QuorumDefects best_defects = group_.count_defects(*best);
@@ -362,6 +372,21 @@ void Holder::check_view() {
     rejoin_timeout_ = std::min(2 * rejoin_timeout_, kRejoinTimeoutMax);
     propose_view(*best);
   }
+}
+
+bool Holder::check_provisional_view(std::optional<Quorum> best) {
+  const std::optional<Quorum> provisional =
+      witness_replacement_.choose_quorum(best, !reads_.is_idle() || !writes_.is_idle());
+  if (!provisional) {
+    // The controller may never answer.
+    if (group_.is_provisional()) break_view();
+    return false;
+  }
+  if (state_ != State::kChangingView || group_.get_quorum() != provisional) {
+    bypass_.stop();
+    propose_view(*provisional);
+  }
+  return true;
 }
 
 bool Holder::postpone_idle_failover(TimePoint time) {
@@ -507,8 +532,13 @@ void Holder::update_report() {
   if (group_.get_grant().avoided_slot && needs_replica_renewal())
     report.needs_replica_renewal = true;
   if (takeover_) report.awaited_member = takeover_->get_awaited_member();
-  if (group_.is_swap_requested())
-    report.swap_membership_version = group_.get_grant().membership_version;
+  if (group_.is_swap_requested()) {
+    const wire::StripeGrant& grant = group_.get_grant();
+    report.swap_membership_version = grant.membership_version;
+    if (grant.leaving_slots || grant.capability.replaced_slot == kCandidateSlot)
+      report.is_converting = true;
+  }
+  if (witness_replacement_.needs_witness()) report.needs_witness = true;
   report.is_clean =
       is_serving() && group_.get_quorum().is_clean() && list_uncommitted_witnesses().empty();
   for (const std::uint32_t slot : group_.get_link_slots()) {
@@ -519,7 +549,7 @@ void Holder::update_report() {
     if (link.is_confirmed && !link.is_lost)
       report.confirmed_generations[slot] = group_.get_grant().first_generations[slot];
   }
-  if (report.is_clean) report_delay_end_.reset();
+  if (report.is_clean || report.needs_witness) report_delay_end_.reset();
   if (report_delay_end_ && group_.get_time() < *report_delay_end_)
     return group_.schedule_step(*report_delay_end_);
   if (report == report_) return;
@@ -587,7 +617,8 @@ bool Holder::handle_view_reply(MemberLink& link, const wire::Frame& frame) {
       handle_view_refusal(link, header);
       return false;
     }
-    if (view_change_->is_accepted()) enter_accepted_view();
+    if (view_change_->is_accepted())
+      group_.is_provisional() ? group_.request_provisional_swap() : enter_accepted_view();
     if (header.type == MessageType::kAccept) request_step();
     return true;
   }

@@ -8,6 +8,7 @@
 #include "data_plane/replication/snapshot_taker.h"
 #include "data_plane/replication/takeover.h"
 #include "data_plane/replication/view_change.h"
+#include "data_plane/replication/witness_replacement.h"
 #include "data_plane/replication/write_path.h"
 
 namespace keel::replication {
@@ -134,6 +135,8 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void release_witnesses();
   void advance_takeover();
   void check_view();
+  // Starts or ends a provisional view, and returns whether one runs. `best` is the group's choice.
+  bool check_provisional_view(std::optional<Quorum> best);
   // Returns whether a failover waits until `time`, which it chooses if that is kNever.
   bool postpone_idle_failover(TimePoint time);
   void bypass_member(std::uint32_t slot);
@@ -167,6 +170,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   CombinedReadPath combined_reads_;
   WritePath writes_;
   SnapshotTaker snapshots_;
+  WitnessReplacement witness_replacement_;
   std::unique_ptr<Takeover> takeover_;
   std::unique_ptr<ViewChange> view_change_;
 

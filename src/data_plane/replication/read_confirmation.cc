@@ -150,17 +150,22 @@ void ReadConfirmer::record_answer(MemberLink& link, std::uint64_t read_count) {
   const auto get_count = [&](std::uint32_t slot) {
     const std::uint64_t count = group_.get_link(slot).confirmed_read_count;
     // A later holder may have either the candidate or the replaced member in this slot.
-    const bool is_joint =
-        group_.is_swap_requested() && slot == group_.get_grant().capability.replaced_slot;
+    const bool is_joint = group_.is_swap_requested() && !group_.get_grant().leaving_slots &&
+                          slot == group_.get_grant().capability.replaced_slot;
     return is_joint ? std::min(count, group_.get_link(kCandidateSlot).confirmed_read_count) : count;
   };
-  std::array<std::uint64_t, kCopyCountMax> highest_counts{};  // In descending order.
-  for (const std::uint32_t slot : group_.get_layout().get_members()) {
-    std::uint64_t count = get_count(slot);
-    for (std::uint64_t& highest : highest_counts)
-      count = std::min(count, std::exchange(highest, std::max(highest, count)));
-  }
-  const std::uint64_t median = highest_counts[group_.get_layout().get_copy_count() - 1];
+  const auto get_median = [&](SlotSet slots) {
+    std::array<std::uint64_t, kCopyCountMax> highest_counts{};  // In descending order.
+    for (const std::uint32_t slot : slots) {
+      std::uint64_t count = get_count(slot);
+      for (std::uint64_t& highest : highest_counts)
+        count = std::min(count, std::exchange(highest, std::max(highest, count)));
+    }
+    return highest_counts[slots.size() / 2];
+  };
+  std::uint64_t median = get_median(group_.get_layout().get_members());
+  if (const std::optional<SlotSet> remaining_slots = group_.find_remaining_slots())
+    median = std::min(median, get_median(*remaining_slots));
   if (median <= volume_.confirmed_count) return;
   volume_.confirmed_count = median;
   volume_.requested_count = std::max(volume_.requested_count, median);

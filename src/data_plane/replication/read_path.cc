@@ -144,7 +144,7 @@ bool ReadPath::can_serve(const MemberLink& replica, const StripeOperation& opera
 MemberLink* ReadPath::choose_replica(const StripeOperation& operation) {
   const std::uint32_t copy_count = group_.get_layout().get_copy_count();
   const auto get_next_slot = [&](std::uint32_t slot) {
-    return slot + 1 == copy_count ? 0 : slot + 1;
+    return slot + 1 >= copy_count ? 0 : slot + 1;
   };
   preferred_slot_ = get_next_slot(preferred_slot_);
   MemberLink* best = nullptr;

@@ -34,6 +34,11 @@ std::optional<Quorum> Recovery::restore_redundancy() {
   const wire::Capability& capability = group_.get_grant().capability;
   const std::uint32_t replaced_slot = capability.replaced_slot;
   SlotSet stale_slots = list_stale_slots();
+  if (const std::optional<SlotSet> leaving_slots = group_.get_grant().leaving_slots) {
+    remove_copy(*leaving_slots);
+    return rejoin_member(stale_slots - *leaving_slots);
+  }
+  removal_round_.reset();
   // A member that is being replaced stays out, but one that has failed since the request returns.
   if (group_.is_swap_requested()) return rejoin_member(stale_slots.without(replaced_slot));
 
@@ -101,6 +106,19 @@ std::optional<Quorum> Recovery::exclude_member(std::uint32_t slot, SlotSet witne
 void Recovery::replace_witness() {
   MemberLink& candidate = group_.get_link(kCandidateSlot);
   candidate.has_promised() ? group_.request_swap() : group_.send_renewal(candidate);
+}
+
+// The leaving replica may have the only good copy of a block, so it must have been asked for that.
+void Recovery::remove_copy(SlotSet leaving_slots) {
+  const SlotSet replica_slots = group_.get_layout().get_replicas() - leaving_slots;
+  if (!(replica_slots - group_.get_quorum().get_slots()).empty()) return;
+  if (group_.filter_slots(replica_slots, &MemberLink::has_corrupt_blocks).empty()) {
+    removal_round_.reset();
+  } else {
+    if (!removal_round_) removal_round_ = repair_.get_round_number();
+    if (!repair_.is_exhausted(*removal_round_)) return;
+  }
+  group_.request_swap();
 }
 
 // The rejoin of another member is shorter, so it goes first. It does not interrupt the candidate,

@@ -48,6 +48,8 @@ class Recovery {
   // gains the witnesses in `witness_slots`.
   std::optional<Quorum> exclude_member(std::uint32_t slot, SlotSet witness_slots = {}) const;
   void replace_witness();
+  // Asks for the swap that leaves two copies, once the stripe can do without `leaving_slots`.
+  void remove_copy(SlotSet leaving_slots);
   bool may_replace_replica(std::uint32_t replaced_slot, SlotSet stale_slots) const;
   std::optional<Quorum> replace_replica(std::uint32_t replaced_slot);
   std::optional<Quorum> rejoin_member(SlotSet stale_slots);
@@ -76,6 +78,8 @@ class Recovery {
   // Before the swap, a candidate must have synced every write that this view's quorum did not
   // store.
   Sequence swap_sequence_min_{};
+  // Dates the corrupt blocks of the replicas that remain after such a swap.
+  std::optional<BlockRepair::RoundNumber> removal_round_;
 
   // These three fields describe the latest failure among the blocks that a sync has skipped.
   std::uint64_t corrupt_block_ = wire::kNoBlock;

@@ -36,18 +36,18 @@ StripeGroup::StripeGroup(transport::ConnectionPool& pool, LinkObserver& observer
 RandomEngine& StripeGroup::get_random() const { return pool_.get_random(); }
 
 void StripeGroup::set_grant(const wire::StripeGrant& grant) {
-  if (grant.membership_version > grant_.membership_version) {
+  const QuorumLayout layout = grant.capability.get_layout();
+  const bool has_new_membership = grant.membership_version > grant_.membership_version;
+  if (has_new_membership) {
     // The requested swap was conditional on the old version, so its outcome is now definite.
     is_swap_requested_ = false;
     // Only an answer confirms a read under the new membership, so waiting reads must ask again.
     for (const auto& link : links_)
       if (link) link->checked_read_count = link->confirmed_read_count = 0;
-    // The links change slots, so the replies of a joint view must not count any more.
-    if (quorum_.is_joint()) propose_view(make_quorum(quorum_.get_members()));
   }
   grant_ = grant;
   auto old_links = std::move(links_);
-  link_slots_ = get_layout().get_members();
+  link_slots_ = layout.get_members();
   if (grant.capability.has_candidate()) link_slots_.insert(kCandidateSlot);
   for (const std::uint32_t slot : link_slots_) {
     const MemberId member_id = grant.capability.members[slot].member_id;
@@ -58,14 +58,25 @@ void StripeGroup::set_grant(const wire::StripeGrant& grant) {
                        : std::make_unique<MemberLink>(pool_, observer_,
                                                       grant.capability.lease_epoch, member_id);
     links_[slot]->slot = slot;
-    links_[slot]->is_witness = get_layout().is_witness(get_role_slot(*links_[slot]));
+    links_[slot]->is_witness = layout.is_witness(get_role_slot(*links_[slot]));
     for (const wire::MemberProgress& progress : grant.member_progress)
       if (progress.member_id == member_id) links_[slot]->earlier_progress = progress;
     links_[slot]->absences.clear();
     for (const wire::AbsentMember& absence : grant.abandoned_members)
       if (absence.member_id == member_id) links_[slot]->absences.push_back(absence);
   }
+  // The links have changed slots.
+  if (layout != get_layout() || (has_new_membership && quorum_.is_joint())) abandon_view(layout);
   if (is_connected_) connect();
+}
+
+// Reports name the replicas outside quorum_ as stale.
+void StripeGroup::abandon_view(QuorumLayout layout) {
+  const SlotSet current_slots = filter_slots(layout.get_replicas(), &MemberLink::is_current);
+  view_id_ = get_successor(view_id_);
+  quorum_ = {layout, current_slots | layout.get_witnesses()};
+  quorum_ = make_quorum(quorum_.get_members());
+  is_view_accepted_ = false;
 }
 
 void StripeGroup::adopt_history(Sequence settled_through, Sequence delta_base) {
@@ -75,8 +86,9 @@ void StripeGroup::adopt_history(Sequence settled_through, Sequence delta_base) {
 }
 
 void StripeGroup::propose_view(Quorum quorum) {
-  KEEL_ASSERT(get_layout().is_majority(quorum.get_slots()) &&
-              quorum == make_quorum(quorum.get_members()));
+  KEEL_ASSERT(get_layout().is_majority(quorum.get_slots())
+                  ? quorum == make_quorum(quorum.get_members()) && is_majority_after_swap(quorum)
+                  : quorum.contains(kCandidateSlot));
   view_id_ = get_successor(view_id_);
   quorum_ = quorum;
   is_view_accepted_ = false;
@@ -85,7 +97,7 @@ void StripeGroup::propose_view(Quorum quorum) {
 // A witness that missed the takeover may have dropped adopted writes. Their second copy is then in
 // the stale replica's tail, which a repair reads only once delta_base has settled it.
 void StripeGroup::accept_view(Sequence member_delta_base) {
-  KEEL_ASSERT(!is_view_accepted_);
+  KEEL_ASSERT(!is_view_accepted_ && !is_provisional());
   is_view_accepted_ = has_served_ = true;
   delta_base_ = std::max(delta_base_, member_delta_base);
   settle_write(settled_through_);
@@ -100,9 +112,23 @@ void StripeGroup::settle_write(Sequence sequence) {
 // Only a member outside the quorum is replaced, so that the quorum is a majority of the old and of
 // the new membership.
 void StripeGroup::request_swap() {
-  KEEL_ASSERT(is_view_accepted_ && grant_.capability.has_candidate() &&
-              !quorum_.contains(grant_.capability.replaced_slot));
+  KEEL_ASSERT(is_view_accepted_ &&
+              (grant_.leaving_slots || (grant_.capability.has_candidate() &&
+                                        !quorum_.contains(grant_.capability.replaced_slot))));
   is_swap_requested_ = true;
+  KEEL_ASSERT(is_majority_after_swap(quorum_));
+}
+
+void StripeGroup::request_provisional_swap() {
+  KEEL_ASSERT(has_served_ && is_provisional());
+  is_swap_requested_ = true;
+}
+
+// make_quorum covers a swap that replaces a member. One that adds a replica needs no rule: any
+// three of the four members include one of any two of the present three.
+bool StripeGroup::is_majority_after_swap(Quorum option) const {
+  const std::optional<SlotSet> remaining_slots = find_remaining_slots();
+  return !remaining_slots || (option.get_slots() & *remaining_slots).size() >= kCopyCountMin;
 }
 
 void StripeGroup::connect() {
@@ -129,7 +155,8 @@ void StripeGroup::disconnect() {
 Quorum StripeGroup::make_quorum(SlotSet member_slots) const {
   const QuorumLayout layout = get_layout();
   SlotSet slots = Quorum{layout, member_slots}.is_clean() ? layout.get_replicas() : member_slots;
-  if (is_swap_requested_ && slots.contains(grant_.capability.replaced_slot))
+  if (is_swap_requested_ && !grant_.leaving_slots &&
+      slots.contains(grant_.capability.replaced_slot))
     slots.insert(kCandidateSlot);
   return {layout, slots};
 }
@@ -156,7 +183,8 @@ std::optional<Quorum> StripeGroup::choose_quorum() const {
 }
 
 bool StripeGroup::is_usable(Quorum option) const {
-  return std::ranges::all_of(option.get_slots(),
+  return is_majority_after_swap(option) &&
+         std::ranges::all_of(option.get_slots(),
                              [&](std::uint32_t slot) { return links_[slot]->is_usable(); });
 }
 

@@ -35,7 +35,8 @@ class StripeGroup {
   void schedule_step(TimePoint time) { timers_.schedule(timer_, time); }
 
   const wire::StripeGrant& get_grant() const { return grant_; }
-  // Links follow their members to new slots and endpoints. A new membership ends a joint view.
+  // Links follow their members to new slots and endpoints. A new membership ends a joint view, and
+  // a new layout ends any view.
   void set_grant(const wire::StripeGrant& grant);
 
   ViewId get_view_id() const { return view_id_; }
@@ -48,6 +49,14 @@ class StripeGroup {
   // The controller may swap the candidate in at any time, until a grant with a new
   // membership_version says whether it has.
   bool is_swap_requested() const { return is_swap_requested_; }
+  // Returns the members that stay if a requested swap leaves two copies. Until the answer, every
+  // view and every read confirmation needs two of them.
+  std::optional<SlotSet> find_remaining_slots() const {
+    if (!is_swap_requested_ || !grant_.leaving_slots) return std::nullopt;
+    return get_layout().get_members() - *grant_.leaving_slots;
+  }
+  // The quorum is a majority only once the candidate is swapped in. See WitnessReplacement.
+  bool is_provisional() const { return !get_layout().is_majority(quorum_.get_slots()); }
 
   // Only these transitions and set_grant change that state. Each asserts its precondition.
   void adopt_history(Sequence settled_through, Sequence delta_base);
@@ -56,6 +65,8 @@ class StripeGroup {
   void accept_view(Sequence member_delta_base);
   void settle_write(Sequence sequence);
   void request_swap();
+  // Requires that the provisional quorum has accepted the view.
+  void request_provisional_swap();
 
   // An idle stripe closes its channels, and keeps what it knows.
   bool is_connected() const { return is_connected_; }
@@ -98,6 +109,10 @@ class StripeGroup {
   void send_renewal(MemberLink& link, std::uint8_t flags = 0);
 
  private:
+  // Makes the replies of the present view count for nothing. The next quorum has yet to be chosen.
+  void abandon_view(QuorumLayout layout);
+  bool is_majority_after_swap(Quorum option) const;
+
   transport::ConnectionPool& pool_;
   TimerQueue& timers_;
   LinkObserver& observer_;

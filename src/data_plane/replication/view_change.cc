@@ -106,8 +106,8 @@ bool ViewChange::start_next_sync() {
   if (source_slots.size() > 1) {
     if (!filter_step(source_slots, Step::kStaging, Step::kAccepting).empty()) return true;
     source_slots = filter_step(source_slots, Step::kAccepted);
-    if (source_slots.empty()) return false;
   }
+  if (source_slots.empty()) return false;
   const std::uint32_t source_slot = source_slots.front();
   if (members_[source_slot].step == Step::kSyncing) return false;
   if (std::ranges::count(members_, Step::kSyncing, &MemberProgress::step) > 0) return true;

@@ -116,7 +116,7 @@ Result ClientConnection::authorize(Session& session, const wire::OpenRequest& re
   if (!wire::verify_proof(key, challenge_, request.proof)) return Result::kDenied;
   authentication_timer_.cancel();
   if (capability.stripe_index >= capability.stripe_count ||
-      capability.replaced_slot >= capability.get_layout().get_member_count() ||
+      capability.replaced_slot >= kSlotCount ||
       capability.volume_block_count > kStripeBlockCountMax) {
     return Result::kInvalid;
   }

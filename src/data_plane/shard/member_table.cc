@@ -78,7 +78,7 @@ std::shared_ptr<HostedMember> MemberTable::open_member(MemberId member_id,
   const SlotSet source_slots =
       capability.get_layout().get_replicas().without(capability.replaced_slot);
   member->is_rebuild_source = capability.has_candidate() &&
-                              capability.get_layout().is_replica(capability.replaced_slot) &&
+                              !capability.get_layout().is_witness(capability.replaced_slot) &&
                               capability.members[source_slots.front()] == location;
   if (!member->get_protocol().is_witness()) set_serving(*member, true);
   return member;

@@ -30,7 +30,9 @@ struct Capability {
   LeaseEpoch lease_epoch{};
   std::uint32_t stripe_index = 0;
   std::uint32_t stripe_count = 0;
-  std::uint32_t replaced_slot = 0;  // By the member in kCandidateSlot, if there is one.
+  // By the member in kCandidateSlot, if there is one. It is kCandidateSlot itself if that member is
+  // to become a third replica.
+  std::uint32_t replaced_slot = 0;
   std::uint64_t volume_block_count = 0;
   qos::Settings qos;
   std::array<MemberLocation, kSlotCount> members{};

@@ -55,8 +55,8 @@ struct StripeGrant {
   std::array<Digest, kSlotCount> member_signatures{};  // Each under the key of the member's node.
   std::array<Endpoint, kSlotCount> endpoints{};
   // Rises whenever capability.members changes: with a swap, and with a new or cancelled candidate.
-  // The slots of members change only through a swap that the current holder requested, unless the
-  // stripe is read-only.
+  // It also rises when leaving_slots changes. The layout and the slots of members change only
+  // through a swap that the current holder requested, unless the stripe is read-only.
   std::uint64_t membership_version = 0;
   // The controller has heard that a member holds corrupt blocks. An idle holder then contacts it.
   bool needs_inspection = false;
@@ -82,6 +82,8 @@ struct StripeGrant {
   std::array<std::uint64_t, kSlotCount> first_generations{};
   SlotSet given_up_slots{};  // The controller no longer expects their members to return.
   std::optional<StandbyInfo> standby{};  // Only a claim after a restore uses it.
+  // A swap removes this replica and this witness, which leaves two copies.
+  std::optional<SlotSet> leaving_slots{};
 
   bool operator==(const StripeGrant&) const = default;
 };
@@ -144,6 +146,11 @@ struct StripeReport {
   // By slot: the grant's first_generation if the member has been confirmed since, and otherwise
   // zero.
   std::array<std::uint64_t, kMemberCountMax> confirmed_generations{};
+  // The requested swap changes the layout, so this report's slots may be outdated. True or absent.
+  std::optional<bool> is_converting{};
+  // Requests wait, because the holder reaches only one replica. It asks for a candidate for the
+  // witness. True or absent.
+  std::optional<bool> needs_witness{};
 
   bool operator==(const StripeReport&) const = default;
 };

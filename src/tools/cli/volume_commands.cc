@@ -28,6 +28,8 @@ std::string format_bandwidth(const VolumeInfo& volume) {
 }
 
 std::string format_pending_update(const VolumeInfo& volume) {
+  if (volume.pending_copy_count && !volume.pending_allocation)
+    return fmt::format("the stripes are being converted to {} copies", *volume.pending_copy_count);
   if (!volume.pending_allocation) return "the holder has not confirmed the latest update";
   return fmt::format("{} and a reservation of {} IOPS apply once stripes have moved",
                      config::format_size(volume.pending_allocation->size_bytes),
@@ -46,20 +48,30 @@ std::string format_tier(const VolumeInfo& volume) {
 
 std::string format_label(const api::Label& label) { return label.key + '=' + label.value; }
 
+std::string format_member(const api::MemberInfo& member) {
+  if (member.node_name.empty()) return "(removed)";
+  return fmt::format("{}/{}{}", member.node_name, member.shard_index,
+                     member.is_live ? "" : " (down)");
+}
+
+// During a conversion, the stripes differ in their numbers of replicas and witnesses.
 void print_stripes(const VolumeInfo& volume) {
   std::vector<Row> rows{{"STRIPE", "HEALTH"}};
-  for (const api::StripeInfo& stripe : volume.stripes) {
-    Row row{fmt::to_string(rows.size() - 1), std::string{to_string(stripe.health)}};
-    for (const api::MemberInfo& member : stripe.members) {
-      if (row.size() == rows.front().size())
-        rows.front().push_back(absl::AsciiStrToUpper(std::string{to_string(member.role)}));
-      row.push_back(member.node_name.empty()
-                        ? "(removed)"
-                        : fmt::format("{}/{}{}", member.node_name, member.shard_index,
-                                      member.is_live ? "" : " (down)"));
+  for (const api::StripeInfo& stripe : volume.stripes)
+    rows.push_back({fmt::to_string(rows.size() - 1), std::string{to_string(stripe.health)}});
+  using enum api::SlotRole;
+  for (const api::SlotRole role : {kReplica, kWitness, kCandidate}) {
+    const std::size_t first_column = rows.front().size();
+    for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
+      Row& row = rows[index + 1];
+      for (const api::MemberInfo& member : volume.stripes[index].members) {
+        if (member.role != role) continue;
+        if (row.size() < first_column) row.resize(first_column, "-");
+        row.push_back(format_member(member));
+      }
+      if (rows.front().size() < row.size())
+        rows.front().resize(row.size(), absl::AsciiStrToUpper(std::string{to_string(role)}));
     }
-
-    rows.push_back(std::move(row));
   }
   print_table(rows);
 }
@@ -186,6 +198,12 @@ void add_rate_options(CLI::App& command, auto& request,
            "Share of the spare capacity, from 1 to 1000");
 }
 
+void add_copies_option(CLI::App& command, std::optional<std::uint32_t>& copy_count) {
+  add_integer_option(
+      command, "--copies", copy_count, kCopyCountMin, kCopyCountMax,
+      "2, or 3 to survive two failures, which needs 5 failure domains; the default is the tier's");
+}
+
 // Unlike a vector's option, it takes one value each time, and does not split it at brackets.
 void add_repeated_option(CLI::App& command, const std::string& name, const std::string& type_name,
                          const std::string& description,
@@ -230,9 +248,7 @@ void add_create_command(CLI::App& group) {
   add_rate_options(command, *request, [](api::Rate) {});
   add_integer_option(command, "--stripes", request->stripe_count, 1, kStripeCountMax,
                      "From 1 to 32; the default follows the size and the caps");
-  add_integer_option(
-      command, "--copies", request->copy_count, kCopyCountMin, kCopyCountMax,
-      "2, or 3 to survive two failures, which needs 5 failure domains; the default is the tier's");
+  add_copies_option(command, request->copy_count);
   command.add_option("--host", request->host_name,
                      "Assign it to this compute host, and place it with that host's volumes");
   add_label_option(command, request->labels);
@@ -252,6 +268,7 @@ void add_clone_command(CLI::App& group) {
   add_size_option(command, request->size_bytes)->required(false);
   add_label_option(command, request->labels);
   add_rate_options(command, *request, [](api::Rate) {});
+  add_copies_option(command, request->copy_count);
 }
 
 void add_rollback_command(CLI::App& group) {
@@ -278,6 +295,7 @@ void update_volume(const UpdateOptions& options, Format format) {
         options.timeout.value_or(kConfirmationTimeout), [&](api::ControlClient& client) -> Pending {
           volume = client.get_volume(volume.volume_id);
           if (!volume.is_update_pending) return std::nullopt;
+          if (volume.pending_copy_count) return format_pending_update(volume);
           return volume.pending_allocation ? "members are moving to stores with room"
                                            : "the holder has not yet confirmed the update";
         });
@@ -309,9 +327,11 @@ void add_update_command(CLI::App& group) {
   api::UpdateVolumeRequest& request = options->request;
   CLI::App& settings = add_changing_command(
       group, "update",
-      "Change a volume's tier, rates or labels; the rate \"tier\" removes an override", options);
+      "Change a volume's tier, rates, copies or labels; the rate \"tier\" removes an override",
+      options);
   add_rate_options(settings, request,
                    [&request](api::Rate rate) { request.reset_rates.push_back(rate); });
+  add_copies_option(settings, request.copy_count);
   add_label_option(settings, request.labels);
   add_repeated_option(
       settings, "--remove-label", "KEY", "Remove a label",

@@ -68,7 +68,7 @@ std::vector<HostId> Cluster::list_hosts() const {
 TrackedVolume& Cluster::create_volume(api::CreateVolumeRequest request, RegisterLayout layout) {
   request.name = fmt::format("volume{}", volumes_.size());
   request.request_id = request.name;
-  request.copy_count = options_.layout.get_copy_count();
+  if (!request.origin && !request.copy_count) request.copy_count = options_.layout.get_copy_count();
   if (request.size_bytes == 0) request.size_bytes = layout.get_volume_bytes();
   control_plane_.execute(
       [&](const auto& logic) { return controller::plan_create(logic, request); });
@@ -78,14 +78,15 @@ TrackedVolume& Cluster::create_volume(api::CreateVolumeRequest request, Register
     const auto list_names = [&](SlotSet slots) {
       std::string names;
       for (const std::uint32_t slot : slots)
-        names +=
-            " " + get_store_node(record.stripes[index].members[slot].store_id).get_options().name;
+        names += " " + control_plane_.get_state()
+                           .get_store(record.stripes[index].members[slot].store_id)
+                           .node_name;
       return names;
     };
     context_.trace("{}: stripe {} has replicas on{}, and witnesses on{}", volume.name,
                    describe_stripe(record.volume_id, index),
-                   list_names(options_.layout.get_replicas()),
-                   list_names(options_.layout.get_witnesses()));
+                   list_names(record.stripes[index].get_layout().get_replicas()),
+                   list_names(record.stripes[index].get_layout().get_witnesses()));
   }
   return volume;
 }
@@ -125,8 +126,8 @@ void Cluster::update_volume(const TrackedVolume& volume, api::UpdateVolumeReques
     control_plane_.execute(
         [&](const auto& logic) { return controller::plan_update(logic, request); });
     const auto [size_bytes, reservation_iops] = get_record(volume).get_booked_allocation();
-    context_.trace("{}: updated to size_bytes={} reservation_iops={}", volume.name, size_bytes,
-                   reservation_iops);
+    context_.trace("{}: updated to size_bytes={} reservation_iops={} copy_count={}", volume.name,
+                   size_bytes, reservation_iops, get_record(volume).get_target_copy_count());
   } catch (const Error& error) {
     context_.trace("{}: update refused: {}", volume.name, error.what());
   }

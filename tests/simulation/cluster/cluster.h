@@ -15,7 +15,7 @@ struct ClusterOptions {
   ClusterOptions();
 
   std::uint32_t node_count = 3;
-  QuorumLayout layout = kTwoCopies;  // Of every volume.
+  QuorumLayout layout = kTwoCopies;  // The default of volumes, which also limits the faults.
   std::uint32_t client_count = 3;
   std::uint64_t disk_bytes = std::uint64_t{1} << 20;
   std::uint64_t disk_limit_bytes = std::uint64_t{1} << 30;

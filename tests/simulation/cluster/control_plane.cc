@@ -238,10 +238,17 @@ void ControlPlane::observe_change(const controller::VolumeRecord& before,
     if (stripe.candidate) {
       context_.record_probe(Probe::kCandidateChosen,
                             get_store_host(stripe.candidate->member.store_id));
-    } else if (old_candidate &&
+    } else if (stripe.leaving_slots) {
+      context_.record_probe(Probe::kRemovalChosen, kControllerHost);
+    } else if (stripe.get_layout() != before.stripes[index].get_layout()) {
+      context_.record_probe(
+          stripe.get_layout() == kThreeCopies ? Probe::kCopyAdded : Probe::kCopyRemoved,
+          kControllerHost);
+    } else if (old_candidate && old_candidate->replaced_slot != kCandidateSlot &&
                stripe.members[old_candidate->replaced_slot] == old_candidate->member) {
       const HostId host = get_store_host(old_candidate->member.store_id);
       context_.record_probe(Probe::kSwapApplied, host);
+      if (before.stripes[index].needs_witness) context_.record_probe(Probe::kWitnessReplaced, host);
       if (before.stripes[index].members[old_candidate->replaced_slot].destination)
         context_.record_probe(Probe::kMemberMoved, host);
     }

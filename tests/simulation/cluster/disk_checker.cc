@@ -28,6 +28,7 @@ void DiskChecker::check_copies(const TrackedVolume& volume,
   const std::uint32_t stripe_index = locate_block(volume, write.range.first).stripe_index;
   for (const controller::Member& member :
        cluster_.get_record(volume).stripes[stripe_index].members) {
+    if (member.store_id == controller::kMissingStoreId) continue;
     disks.emplace_back(cluster_.get_store_node(member.store_id).get_host(), nullptr);
   }
   for (const SimulatedNode& node : cluster_.get_nodes()) {
@@ -42,7 +43,12 @@ void DiskChecker::check_copies(const TrackedVolume& volume,
       disks.emplace_back(node.get_host(), image);
   }
   std::vector<std::unique_ptr<RecoveredStore>> stores(disks.size());
-  const std::uint32_t copy_count = cluster_.get_options().layout.get_copy_count();
+  const controller::VolumeRecord& record = cluster_.get_record(volume);
+  // A former holder may not know of a conversion to three copies.
+  const std::uint32_t copy_count =
+      write.order.lease_epoch == record.lease.epoch
+          ? record.get_copy_count()
+          : std::min(record.get_copy_count(), cluster_.get_options().layout.get_copy_count());
 
   for (std::uint32_t first = write.range.first, end = 0; first < write.range.end; first = end) {
     const RegisterRange block = RegisterLayout::get_block_registers(first);
@@ -147,9 +153,9 @@ std::vector<std::vector<ContentId>> DiskChecker::read_snapshot(
   for (std::uint32_t first = 0; first < copies.size(); first += kBlockRegisterCount) {
     const auto [stripe_index, stripe_block] = locate_block(volume, first);
     const std::uint64_t volume_block = volume.layout.get_volume_block(first);
-    for (const std::uint32_t slot : cluster_.get_options().layout.get_replicas()) {
-      const controller::Member& member =
-          cluster_.get_record(volume).stripes[stripe_index].members[slot];
+    const controller::StripeRecord& stripe = cluster_.get_record(volume).stripes[stripe_index];
+    for (const std::uint32_t slot : stripe.get_layout().get_replicas()) {
+      const controller::Member& member = stripe.members[slot];
       std::unique_ptr<RecoveredStore>& store = stores[member.store_id];
       if (!store)
         store = recover_store(cluster_.get_store_node(member.store_id).draw_crash_image(random_));

@@ -51,6 +51,10 @@ namespace keel::simulation {
   X(kCandidateChosen, "candidate chosen")                                          \
   X(kSwapRequested, "swap requested")                                              \
   X(kSwapApplied, "swap applied")                                                  \
+  X(kWitnessReplaced, "witness swapped in a provisional view")                     \
+  X(kCopyAdded, "stripe converted to three copies")                                \
+  X(kRemovalChosen, "leaving members chosen")                                      \
+  X(kCopyRemoved, "stripe converted to two copies")                                \
   X(kMemberMoved, "member moved to its destination")                               \
   X(kMaintenance, "maintenance started")                                           \
   X(kShardDrained, "drain of a single shard started")                              \

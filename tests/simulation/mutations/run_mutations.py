@@ -33,7 +33,7 @@ class Mutation:
     schedule_program: str = "simulation_test"
     cluster_test: str | None = None
     load_phase: str | None = None
-    copy_count: int = 2  # Of the volumes in the simulator's random runs.
+    copies: str = "2"  # The simulator's --copies.
     # The `file` and `find` of an assertion that would stop the bug before a checker sees it.
     removed_assertion: dict[str, str] | None = None
 
@@ -116,18 +116,18 @@ def run_load_phase(directory: Path, name: str, job_count: int) -> str | None:
     return "{promise}, {message}".format(**violations[0]) if violations else None
 
 
-def find_failure(directory: Path, copy_count: int, options: argparse.Namespace) -> str | None:
+def find_failure(directory: Path, copies: str, options: argparse.Namespace) -> str | None:
     """Builds and runs the simulator. Returns the failure of the lowest seed, if any failed."""
     output = subprocess.run(
         [build_program(directory, SIMULATOR_PROGRAM, options.jobs), f"--count={options.seeds}",
-         f"--jobs={options.jobs}", f"--copies={copy_count}", "--max-failures=1"],
+         f"--jobs={options.jobs}", f"--copies={copies}", "--max-failures=1"],
         capture_output=True, text=True).stdout
     failures = re.findall(r"^seed (\d+): ([^:\n]*)", output, re.MULTILINE)
     if not failures:
         return None
     seed, kind = min(failures, key=lambda failure: int(failure[0]))
     baseline = subprocess.run([directory / BASELINE_NAME, f"--seed={seed}",
-                               f"--copies={copy_count}"], capture_output=True)
+                               f"--copies={copies}"], capture_output=True)
     if baseline.returncode != 0:
         sys.exit(f"seed {seed} fails without any mutation; fix that first")
     return f"seed {seed}: {kind}"
@@ -147,7 +147,7 @@ def detect_mutation(mutation: Mutation, directory: Path, options: argparse.Names
         elif mutation.schedule:
             failure = run_schedule(directory, mutation, options.jobs)
         else:
-            failure = find_failure(directory, mutation.copy_count, options)
+            failure = find_failure(directory, mutation.copies, options)
     print(f"{mutation.name:30} {failure or 'NOT DETECTED'}", flush=True)
     return failure is not None
 

@@ -7,22 +7,19 @@
 namespace keel::simulation {
 namespace {
 
-constexpr std::array kTriggerProbes{Probe::kPromiseRaised,   Probe::kTakeoverWithTail,
-                                    Probe::kTailRead,        Probe::kWitnessAppend,
-                                    Probe::kWriteStaged,     Probe::kViewAccepted,
-                                    Probe::kTailDropped,     Probe::kReplicaListed,
-                                    Probe::kWitnessListed,   Probe::kReplicaMerge,
-                                    Probe::kSyncCompleted,   Probe::kDeltaDropped,
-                                    Probe::kBlockRepaired,   Probe::kStoreOpening,
-                                    Probe::kShardStarted,    Probe::kAttached,
-                                    Probe::kCandidateChosen, Probe::kSwapRequested,
-                                    Probe::kSwapApplied,     Probe::kFailover,
-                                    Probe::kMemberCreated,   Probe::kReleased,
-                                    Probe::kRepairLease,     Probe::kVolumeGrown,
-                                    Probe::kBlocksImported,  Probe::kReplicaMarker,
-                                    Probe::kWitnessMarker,   Probe::kSnapshotCopied,
-                                    Probe::kCloneForked,     Probe::kResumed,
-                                    Probe::kHandover,        Probe::kBypass};
+constexpr std::array kTriggerProbes{
+    Probe::kPromiseRaised,  Probe::kTakeoverWithTail, Probe::kTailRead,
+    Probe::kWitnessAppend,  Probe::kWriteStaged,      Probe::kViewAccepted,
+    Probe::kTailDropped,    Probe::kReplicaListed,    Probe::kWitnessListed,
+    Probe::kReplicaMerge,   Probe::kSyncCompleted,    Probe::kDeltaDropped,
+    Probe::kBlockRepaired,  Probe::kStoreOpening,     Probe::kShardStarted,
+    Probe::kAttached,       Probe::kCandidateChosen,  Probe::kSwapRequested,
+    Probe::kSwapApplied,    Probe::kFailover,         Probe::kMemberCreated,
+    Probe::kReleased,       Probe::kRepairLease,      Probe::kVolumeGrown,
+    Probe::kBlocksImported, Probe::kReplicaMarker,    Probe::kWitnessMarker,
+    Probe::kSnapshotCopied, Probe::kCloneForked,      Probe::kResumed,
+    Probe::kHandover,       Probe::kBypass,           Probe::kCopyAdded,
+    Probe::kRemovalChosen,  Probe::kCopyRemoved,      Probe::kWitnessReplaced};
 // A fault is armed with several probes, because a run reaches only some of them.
 constexpr int kProbesPerFault = 3;
 
@@ -58,7 +55,8 @@ FaultInjector::FaultInjector(Cluster& cluster, const Scenario& scenario, Workloa
                               &Self::maintain_node,      &Self::copy_node,
                               &Self::unmount_disk,       &Self::silence_holder,
                               &Self::migrate_volume,     &Self::stall_node,
-                              &Self::drain_shard,        &Self::unassign_host}) {
+                              &Self::drain_shard,        &Self::unassign_host,
+                              &Self::isolate_two_members}) {
       if (random_.draw_chance(probability)) enabled_faults_.push_back(fault);
     }
   }
@@ -88,6 +86,12 @@ void FaultInjector::start() {
   for (std::uint32_t index = 0; index < scenario_.fault_count; ++index) {
     context_.loop.schedule(random_.draw_duration({}, scenario_.fault_period),
                            [this] { prepare_fault(); });
+  }
+  for (int count = scenario_.converts_volumes ? random_.draw_from({1, 3, 8}) : 0; count > 0;
+       --count) {
+    context_.loop.schedule(
+        random_.draw_duration({}, scenario_.fault_period / random_.draw_from({1, 10})),
+        [this] { convert_volume(); });
   }
 }
 

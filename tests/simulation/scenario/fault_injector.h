@@ -84,6 +84,8 @@ class FaultInjector {
   void move_member();
   void change_rates();
   void grow_volume();
+  void convert_volume();
+  void isolate_two_members();
   void stop_controller();
   void pause_client();
   void crash_client();

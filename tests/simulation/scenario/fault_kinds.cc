@@ -195,8 +195,8 @@ bool FaultInjector::try_set_node_state(const SimulatedNode& node, api::NodeState
 }
 
 bool FaultInjector::claim_drain() {
-  return cluster_.get_nodes().size() >
-             scenario_.cluster.layout.get_member_count() + maintenance_count_ &&
+  const QuorumLayout layout = scenario_.converts_volumes ? kThreeCopies : scenario_.cluster.layout;
+  return cluster_.get_nodes().size() > layout.get_member_count() + maintenance_count_ &&
          !std::exchange(is_draining_, true);
 }
 
@@ -251,7 +251,9 @@ void FaultInjector::move_member() {
   controller::VolumeRecord volume = cluster_.get_record(choose_volume());
   controller::StripeRecord& stripe = volume.stripes[random_.draw_below(volume.stripes.size())];
   const std::uint32_t slot = random_.draw_below(stripe.members.size());
-  if (stripe.candidate || stripe.members[slot].destination) return;
+  if (stripe.candidate || stripe.members[slot].destination ||
+      stripe.members[slot].store_id == controller::kMissingStoreId)
+    return;
   controller::Placer(logic).plan_move(volume, &stripe - volume.stripes.data(), slot,
                                       [](const auto&) { return true; });
   cluster_.get_control_plane().submit_transaction(
@@ -284,6 +286,34 @@ void FaultInjector::grow_volume() {
   cluster_.update_volume(
       volume,
       {.size_bytes = random_.draw_from({sector_count, final_sector_count}) * api::kSectorBytes});
+}
+
+void FaultInjector::convert_volume() {
+  if (is_stopped_) return;
+  const TrackedVolume& volume = choose_volume();
+  const bool has_two = cluster_.get_record(volume).get_target_copy_count() == kCopyCountMin;
+  cluster_.update_volume(volume, {.copy_count = has_two ? kCopyCountMax : kCopyCountMin});
+}
+
+// A holder of two copies then replaces its witness, while the two can still serve another holder.
+void FaultInjector::isolate_two_members() {
+  TrackedVolume& volume = choose_volume();
+  const auto members = cluster_.get_record(volume).stripes.front().members;
+  const Duration duration = 500ms + draw_fault_duration();
+  for (const LeaseSession* holder : cluster_.list_holders(volume)) {
+    for (const controller::Member& member : {members[random_.draw_below(2)], members.back()}) {
+      if (member.store_id == controller::kMissingStoreId) continue;
+      block_hosts(holder->get_host(), {cluster_.get_store_node(member.store_id).get_host()},
+                  duration);
+    }
+  }
+  workload_.submit_burst();
+  if (random_.draw_chance(0.5))
+    schedule_undo(
+        [this] {
+          if (!is_stopped_) force_takeover();
+        },
+        random_.draw_duration(400ms, duration));
 }
 
 void FaultInjector::stop_controller() {
@@ -356,8 +386,10 @@ void FaultInjector::take_over_across_partition(TrackedVolume& volume, HostId old
   while (kept_slots.size() + 1 < copy_count)
     kept_slots.insert(random_.draw_below(stripe.members.size()));
   std::vector<HostId> kept_hosts{old_host};
-  for (const std::uint32_t slot : kept_slots)
+  for (const std::uint32_t slot : kept_slots) {
+    if (stripe.members[slot].store_id == controller::kMissingStoreId) continue;
     kept_hosts.push_back(cluster_.get_store_node(stripe.members[slot].store_id).get_host());
+  }
   std::vector<HostId> other_hosts = cluster_.list_hosts();
   for (const HostId host : kept_hosts) std::erase(other_hosts, host);
   const Duration duration = draw_fault_duration() + random_.draw_from({0ms, 400ms, 400ms});

@@ -30,7 +30,7 @@ bool has_lost_destination(const controller::Context& logic, const controller::St
 // Returns whether a member must leave its store, has lost its destination, and fits no other store.
 bool lacks_destination(const controller::Context& logic, const controller::VolumeRecord& record) {
   for (std::size_t index = 0; index < record.stripes.size(); ++index) {
-    for (const std::uint32_t slot : record.get_layout().get_members()) {
+    for (const std::uint32_t slot : record.stripes[index].get_layout().get_members()) {
       const controller::Member& member = record.stripes[index].members[slot];
       const controller::StoreEntry& store = logic.state.get_store(member.store_id);
       if (!has_lost_destination(logic, record.stripes[index], member) ||
@@ -178,6 +178,7 @@ bool ProgressChecker::is_idle() const {
 bool ProgressChecker::is_redundant(const TrackedVolume& volume) const {
   if (!is_idle()) return false;
   const controller::VolumeRecord& record = cluster_.get_record(volume);
+  if (record.pending_copy_count) return false;
   const bool is_attached = record.lease.holder_kind == controller::HolderKind::kClient;
   for (const controller::StripeRecord& stripe : record.stripes) {
     if (!stripe.is_clean || stripe.candidate || stripe.has_destination()) return false;

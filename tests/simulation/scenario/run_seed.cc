@@ -128,7 +128,11 @@ class Run {
     for (SimulatedClient& client : cluster_.get_clients())
       if (random.draw_chance(0.5)) client.crash(CrashKind::kPowerLoss);
     cluster_.set_controller_available(false);
-    control_plane.restore_backup(backup_, /*replays_effects=*/precedes_rollback_);
+    // Only the logs tell two of three members from two of five, which need a salvage.
+    const bool replays_effects =
+        precedes_rollback_ ||
+        (scenario_.converts_volumes && (disk_faults_.has_damaged_any() || random.draw_chance(0.3)));
+    control_plane.restore_backup(backup_, replays_effects);
     disk_faults_.accept_rollbacks_after(backup_);
     cluster_.set_controller_available(true);
     // Without requests, an idle holder must notice a rolled-back member.
@@ -231,9 +235,9 @@ class Run {
 
 }  // namespace
 
-RunResult run_seed(std::uint64_t seed, TraceSink trace_sink, QuorumLayout layout) {
+RunResult run_seed(std::uint64_t seed, TraceSink trace_sink, CopyMode mode) {
   Context context{Random{seed}.draw(), std::move(trace_sink)};
-  Scenario scenario = draw_scenario(context.random, layout);
+  Scenario scenario = draw_scenario(context.random, mode);
   // With the default, stores of this size would use no journal.
   if (seed % 4 != 0) scenario.cluster.node.store.journal_threshold = 1;
   context.clock_drift_ppm = scenario.clock_drift_ppm;

@@ -6,6 +6,7 @@
 
 #include "common/model/quorum.h"
 #include "simulation/cluster/context.h"
+#include "simulation/scenario/scenario.h"
 
 namespace keel::simulation {
 
@@ -19,7 +20,7 @@ struct RunResult {
 };
 
 // Runs the scenario that `seed` selects: a period of faults, and then the checks of progress. The
-// result and the trace depend on nothing but `seed` and `layout`.
-RunResult run_seed(std::uint64_t seed, TraceSink trace_sink = {}, QuorumLayout layout = kTwoCopies);
+// result and the trace depend on nothing but `seed` and `mode`.
+RunResult run_seed(std::uint64_t seed, TraceSink trace_sink = {}, CopyMode mode = CopyMode::kTwo);
 
 }  // namespace keel::simulation

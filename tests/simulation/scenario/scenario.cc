@@ -15,7 +15,9 @@ LatencyModel draw_latency(Random& random) {
 
 void draw_nodes(Random& random, Scenario& scenario) {
   ClusterOptions& cluster = scenario.cluster;
-  cluster.node_count = cluster.layout.get_member_count() + random.draw_from({0, 0, 1, 1, 2});
+  cluster.node_count =
+      (scenario.converts_volumes ? kThreeCopies : cluster.layout).get_member_count() +
+      random.draw_from({0, 0, 1, 1, 2});
   cluster.disk_bytes = random.draw_from({0, 64, 1024}) * kBlockBytes;
   NodeOptions& node = cluster.node;
   node.store.log_bytes = random.draw_from({4, 16, 16, 64}) * kBlockBytes;
@@ -121,9 +123,10 @@ void add_idle_periods(Scenario& scenario) {
 
 }  // namespace
 
-Scenario draw_scenario(Random& random, QuorumLayout layout) {
+Scenario draw_scenario(Random& random, CopyMode mode) {
   Scenario scenario;
-  scenario.cluster.layout = layout;
+  scenario.cluster.layout = mode == CopyMode::kThree ? kThreeCopies : kTwoCopies;
+  scenario.converts_volumes = mode == CopyMode::kConverting;
   scenario.has_bit_rot = random.draw_chance(0.12);
   scenario.has_old_data = scenario.has_bit_rot || random.draw_chance(0.2);
   draw_nodes(random, scenario);
@@ -163,6 +166,8 @@ Scenario draw_scenario(Random& random, QuorumLayout layout) {
   } else if (random.draw_chance(0.04)) {
     add_idle_periods(scenario);
   }
+  for (VolumeScenario& volume : scenario.volumes)
+    if (scenario.converts_volumes) volume.request.copy_count = random.draw_from({2U, 3U});
   return scenario;
 }
 

@@ -46,10 +46,15 @@ struct Scenario {
   bool has_read_interruptions = false;
   bool has_bit_rot = false;
   bool has_old_data = false;
+  // Volumes change between two and three copies. The faults are those that two must survive.
+  bool converts_volumes = false;
   // Of the acknowledgements that are checked against recovered disks.
   double durability_check_probability = 0;
 };
 
-Scenario draw_scenario(Random& random, QuorumLayout layout);
+// The volumes of a run.
+enum class CopyMode : std::uint8_t { kTwo, kThree, kConverting };
+
+Scenario draw_scenario(Random& random, CopyMode mode);
 
 }  // namespace keel::simulation

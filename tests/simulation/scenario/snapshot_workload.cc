@@ -46,7 +46,7 @@ bool SnapshotWorkload::check_redundancy() {
     update_snapshots();
     const auto is_redundant = [&](TrackedSnapshot& snapshot) {
       return snapshot.completion_time &&
-             check_copies(snapshot) == scenario_.cluster.layout.get_copy_count();
+             check_copies(snapshot) == cluster_.get_record(snapshot.volume).get_target_copy_count();
     };
     return std::ranges::none_of(cluster_.get_nodes(),
                                 [&](const auto& node) { return has_deleted_snapshot(node); }) &&
@@ -141,7 +141,7 @@ const controller::SnapshotRecord* SnapshotWorkload::find_record(
 std::size_t SnapshotWorkload::check_copies(TrackedSnapshot& snapshot) {
   const auto copies = disk_checker_.read_snapshot(snapshot.volume, *find_record(snapshot));
   snapshot.contents.resize(copies.size());
-  std::size_t copy_count = scenario_.cluster.layout.get_copy_count();
+  std::size_t copy_count = kCopyCountMax;
   for (std::size_t index = 0; index < copies.size(); ++index) {
     copy_count = std::min(copy_count, copies[index].size());
     for (const ContentId content_id : copies[index]) {

@@ -10,5 +10,7 @@ add_test(NAME Simulator.RandomSchedules COMMAND keel_simulator --count ${seed_co
 math(EXPR three_copy_seed_count "${seed_count} / 2")
 add_test(NAME Simulator.ThreeCopies
          COMMAND keel_simulator --copies 3 --count ${three_copy_seed_count} --jobs 4)
-set_tests_properties(Simulator.RandomSchedules Simulator.ThreeCopies
+add_test(NAME Simulator.Conversions
+         COMMAND keel_simulator --copies converting --count ${three_copy_seed_count} --jobs 4)
+set_tests_properties(Simulator.RandomSchedules Simulator.ThreeCopies Simulator.Conversions
                      PROPERTIES TIMEOUT 600 PROCESSORS 4 LABELS simulation)

@@ -9,11 +9,11 @@
 namespace keel::simulation {
 namespace {
 
-bool trace_seed(std::uint64_t seed, QuorumLayout layout) {
+bool trace_seed(std::uint64_t seed, CopyMode mode) {
   // Line buffering keeps the end of the trace if an assertion fails.
   std::setvbuf(stdout, nullptr, _IOLBF, BUFSIZ);
   const RunResult result = run_seed(
-      seed, [](std::string_view line) { fmt::print("{}\n", line); }, layout);
+      seed, [](std::string_view line) { fmt::print("{}\n", line); }, mode);
   fmt::print("seed {}: {}\n", seed, result.violation.value_or("passed"));
   return !result.violation;
 }
@@ -41,9 +41,12 @@ int run_simulator(int argument_count, char** arguments) {
   app.add_option("--jobs", range.job_count, "The number of processes")
       ->check(CLI::Range(1U, kJobCountMax))
       ->capture_default_str();
-  app.add_option("--copies", range.copy_count, "The number of copies of each volume")
-      ->check(CLI::Range(kCopyCountMin, kCopyCountMax))
-      ->capture_default_str();
+  const std::map<std::string, CopyMode> copy_modes{
+      {"2", CopyMode::kTwo}, {"3", CopyMode::kThree}, {"converting", CopyMode::kConverting}};
+  app.add_option_function<std::string>(
+         "--copies", [&](const std::string& name) { range.copy_mode = copy_modes.at(name); },
+         "The copies of each volume; the default is 2")
+      ->check(CLI::IsMember(copy_modes));
   app.add_option("--max-failures", range.failure_count_max, "Stop after this many failed seeds")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
@@ -52,8 +55,7 @@ int run_simulator(int argument_count, char** arguments) {
   CLI11_PARSE(app, argument_count, arguments);
 
   if (is_tracing)
-    return trace_seed(range.first_seed, QuorumLayout{range.copy_count}) ? EXIT_SUCCESS
-                                                                        : EXIT_FAILURE;
+    return trace_seed(range.first_seed, range.copy_mode) ? EXIT_SUCCESS : EXIT_FAILURE;
   // Otherwise each seed returns its memory to the kernel, and the next one faults it in again.
   mallopt(M_TRIM_THRESHOLD, 1 << 30);
   mallopt(M_MMAP_THRESHOLD, 32 << 20);

@@ -47,7 +47,7 @@ void run_job(const SeedRange& range, SharedState& state, unsigned job_index) {
     const std::uint64_t seed = state.current_seeds[job_index] = range.first_seed + index;
     add_atomically(summary.seed_count, 1);
     alarm(kSeedTimeoutSeconds);
-    const RunResult result = run_seed(seed, {}, QuorumLayout{range.copy_count});
+    const RunResult result = run_seed(seed, {}, range.copy_mode);
     if (result.violation) report_failure(summary, seed, *result.violation);
     add_atomically(summary.step_count, result.step_count);
     add_atomically(summary.virtual_milliseconds, result.virtual_time / 1ms);

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "simulation/cluster/probe.h"
+#include "simulation/scenario/scenario.h"
 
 namespace keel::simulation {
 
@@ -12,7 +13,7 @@ struct SeedRange {
   std::uint64_t first_seed = 0;
   std::uint64_t seed_count = 1;
   unsigned job_count = 1;
-  std::uint32_t copy_count = 2;
+  CopyMode copy_mode = CopyMode::kTwo;
   // No further seed starts after this many have failed.
   std::uint64_t failure_count_max = 20;
 };

@@ -450,6 +450,8 @@ TEST_F(ScheduleTest, DrainedReplicaThatIsBrieflySilentStillRepairsABlock) {
 
 TEST_F(ScheduleTest, WitnessThatDiscardedAWithdrawnWriteIsNotLost) {
   const MemberId member_id = get_stripe().members[kWitnessSlot].member_id;
+  // Otherwise the holder replaces the witness while it reaches only B.
+  cluster_.set_controller_available(false);
   isolate(b_);
   write(first_, kY);
   partition(h1_.get_host(), a_.get_host());
@@ -463,6 +465,7 @@ TEST_F(ScheduleTest, WitnessThatDiscardedAWithdrawnWriteIsNotLost) {
   cluster_.run_for(2s);
   context_.full_host.reset();
   wait_for_probe(Probe::kReplicaAppend, a_.get_host());
+  cluster_.set_controller_available(true);
 
   // The resequenced write stays unsettled, or the witness would advance beyond the withdrawn one.
   a_.set_device_hung(true);

@@ -20,7 +20,7 @@ TraceSink make_trace_sink() {
 ClusterOptions make_options(const ScriptOptions& script) {
   ClusterOptions options;
   options.layout = script.layout;
-  options.node_count = script.layout.get_member_count() + 1;
+  options.node_count = script.node_count.value_or(script.layout.get_member_count() + 1);
   options.node.heartbeat_interval = script.heartbeat_interval;
   options.node.shard.scrub_interval = script.scrub_interval;
   options.policy.node_timeout = 25 * script.heartbeat_interval;

@@ -12,8 +12,9 @@ namespace keel::simulation {
 struct ScriptOptions {
   Duration heartbeat_interval = 200ms;
   Duration scrub_interval{};
-  std::uint64_t reservation_iops = 0;  // Without one, no bypass changes a schedule.
-  QuorumLayout layout = kTwoCopies;    // With three copies, W is the first witness.
+  std::uint64_t reservation_iops = 0;         // Without one, no bypass changes a schedule.
+  QuorumLayout layout = kTwoCopies;           // With three copies, W is the first witness.
+  std::optional<std::uint32_t> node_count{};  // The default is one more than the members.
 };
 
 // One stripe with the replicas A and B and the witness W, a spare node C, and the hosts of three

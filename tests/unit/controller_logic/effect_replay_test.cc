@@ -46,7 +46,10 @@ class SecondRestoreTest : public testing::Test {
     return records.get_volumes().at(kVolumeId).size_bytes;
   }
 
-  const VolumeRecord volume{.name = "a", .volume_id = kVolumeId, .size_bytes = 1 << 20};
+  const VolumeRecord volume{.name = "a",
+                            .volume_id = kVolumeId,
+                            .size_bytes = 1 << 20,
+                            .stripes = {make_stripe(kTwoCopies)}};
   std::vector<Effects> log;
   std::vector<std::string> problems;
 };
@@ -91,7 +94,8 @@ TEST_F(SecondRestoreTest, RollbackInTheBackupThatTheFirstRestoreHasUndoneIsRepor
 
 TEST_F(SecondRestoreTest, PredecessorThatAClaimHasBroughtBackIsNotCurrent) {
   VolumeRecord claimed = volume;
-  const VolumeRecord successor = split_lineage(claimed, VolumeId{2}, "request");
+  VolumeRecord successor = split_lineage(claimed, VolumeId{2}, "request");
+  successor.stripes = claimed.stripes;
   claimed.name = "restored-1";
   claimed.lineage.reset();
   RestoredRecords records{

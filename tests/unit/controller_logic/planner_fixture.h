@@ -25,7 +25,7 @@ class PlannerTest : public LogicTest {
     wire::LeaseReport report = make_clean_report(lease, ++report_number);
     report.is_exclusive = true;
     for (const wire::StripeGrant& grant : lease.stripes)
-      if (grant.capability.has_candidate())
+      if (grant.capability.has_candidate() || grant.leaving_slots)
         report.stripes[grant.capability.stripe_index].swap_membership_version =
             grant.membership_version;
     const Revision grants_revision = api::get_grants_revision(lease.stripes);

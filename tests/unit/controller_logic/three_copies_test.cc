@@ -76,14 +76,22 @@ TEST_F(ThreeCopiesTest, OtherCopyCountsAreRefused) {
   }
 }
 
-TEST_F(ThreeCopiesTest, TierSetsTheCopiesOfNewVolumesOnly) {
+TEST_F(ThreeCopiesTest, TierSetsTheCopies) {
   add_nodes(5);
-  EXPECT_EQ(create_volume({.name = "a", .size_bytes = kGiB, .tier = "durable"}).get_layout(),
-            kThreeCopies);
+  EXPECT_EQ(create_volume({.name = "a", .size_bytes = kGiB, .tier = "durable"}).get_copy_count(),
+            3);
   set_tier("a", policy.default_tier);
-  EXPECT_EQ(state.get_volume("a").get_layout(), kThreeCopies);
-  EXPECT_EQ(create_small_volume("b").get_layout(), kTwoCopies);
-  EXPECT_ERROR(set_tier("b", "durable"), kInvalidArgument, "cannot change");
+  EXPECT_EQ(state.get_volume("a").pending_copy_count, 2);
+  EXPECT_EQ(create_small_volume("b").get_copy_count(), 2);
+  set_tier("b", "durable");
+  EXPECT_EQ(state.get_volume("b").pending_copy_count, 3);
+}
+
+TEST_F(ThreeCopiesTest, OverriddenThirdCopyOutlivesAChangeOfTier) {
+  add_nodes(5);
+  create_three_copies();
+  set_tier("a", "premium");
+  EXPECT_EQ(state.get_volume("a").get_copy_count(), 3);
 }
 
 TEST_F(ThreeCopiesTest, TenantChoosesCopiesOnlyThroughATier) {

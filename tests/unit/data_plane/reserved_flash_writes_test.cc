@@ -38,7 +38,7 @@ Duration measure_flash_read_p99(std::uint64_t write_block_count, bool has_failed
   controller::Booking booking;
   booking.set_replica_cost_percent(100);
   const std::uint64_t writer_iops =
-      bookable_iops / booking.get_cost_per_reserved_iops(3) - kReaderReservationIops;
+      bookable_iops / booking.get_cost_per_reserved_iops(kTwoCopies, 3) - kReaderReservationIops;
   // Otherwise a lower admission would lower the load of the test unnoticed.
   EXPECT_GE(writer_iops, 14'000);
   return measure_read_p99(profile, writer_iops, 1, write_block_count, has_failed_node);

@@ -171,7 +171,9 @@ class RequestReplay {
                         .volume_id = request.snapshot_volume_id,
                         .snapshot_id = request.snapshot_id,
                         .family_id = volume.get_family_id()};
-    successor.stripes.assign(volume.stripes.size(), make_stripe(volume.get_layout()));
+    for (const StripeRecord& stripe : volume.stripes)
+      successor.stripes.push_back(make_stripe(stripe.get_layout()));
+    successor.pending_copy_count = volume.pending_copy_count;
     for (StripeRecord& stripe : successor.stripes)
       for (Member& member : stripe.members) member = make_missing_member(MemberId{random_() | 1});
     if (volume.size_bytes < successor.size_bytes)

@@ -5,6 +5,7 @@
 #include "common/base/geometry.h"
 #include "control_plane/api/json_fields.h"
 #include "control_plane/controller/database/effect_fields.h"
+#include "control_plane/controller/logic/repair/conversion.h"
 #include "keel/status.h"
 
 namespace keel::api {
@@ -20,7 +21,7 @@ KEEL_JSON_FIELDS(controller::StripeRecord, members, candidate, membership_versio
                  replicated_snapshot_id, member_progress, ancestors, allocated_bytes,
                  has_final_progress, is_progress_complete, awaited_member, abandoned_members,
                  replaced_member, full_member_id, initial_generations, is_isolated,
-                 needs_replica_renewal, confirmed_generations);
+                 needs_replica_renewal, confirmed_generations, leaving_slots, needs_witness);
 KEEL_JSON_FIELDS(controller::OriginRecord, name, volume_id, snapshot_id, family_id);
 KEEL_JSON_FIELDS(controller::SnapshotRange, volume_id, last_snapshot_id);
 KEEL_JSON_FIELDS(controller::LineageRecord, lineage_id, rollback_request_id, is_predecessor,
@@ -43,7 +44,8 @@ KEEL_JSON_FIELDS(controller::DeletedIoRecord, totals, accounts);
 KEEL_JSON_FIELDS(controller::VolumeRecord, name, tenant, volume_id, size_bytes, tier, qos,
                  volume_key, create_request_id, overrides, update_request_ids, interim_allocation,
                  lease, stripes, provenance, origin, is_reader, last_snapshot_id, snapshot_ids,
-                 is_snapshot_pending, io, lineage, host_names, is_deleting, labels);
+                 is_snapshot_pending, io, lineage, host_names, is_deleting, labels,
+                 pending_copy_count);
 KEEL_JSON_FIELDS(controller::SnapshotStripe, sequence, allocated_block_count, booked_block_count);
 KEEL_JSON_FIELDS(controller::SnapshotRecord, volume_id, snapshot_id, name, create_request_id,
                  creation_time_ms, size_bytes, stripes);
@@ -121,9 +123,9 @@ bool is_valid_stripe(const StripeRecord& stripe) {
   if (!is_valid) return false;
   visit_members(stripe, [&](const Member& member, std::uint32_t slot) {
     is_valid &= member.member_id != MemberId{} && member.store_id != StoreId{} &&
-                slot < stripe.members.size();
+                (slot < stripe.members.size() || (slot == kCandidateSlot && layout == kTwoCopies));
   });
-  return is_valid;
+  return is_valid && (!stripe.leaving_slots || can_remove_slots(layout, *stripe.leaving_slots));
 }
 
 Record decode_value(std::string_view key, const std::string& value) {

@@ -9,6 +9,7 @@
 #include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/leases/leases.h"
 #include "control_plane/controller/logic/repair/absent_members.h"
+#include "control_plane/controller/logic/repair/conversion.h"
 #include "control_plane/controller/logic/restore/logged_volumes.h"
 #include "control_plane/controller/logic/restore/restored_name.h"
 #include "control_plane/controller/logic/volumes/volume_settings.h"
@@ -106,16 +107,21 @@ void copy_settings(const Policy& policy, const wire::StripeGrant& grant, VolumeR
   volume.qos.reservation_iops = apply_overrides(volume.tier.qos, volume.overrides).reservation_iops;
 }
 
-// The lost database may have applied a swap without answering it.
-std::optional<Candidate> find_requested_swap(const wire::LeaseReport& report,
-                                             const wire::StripeGrant& grant) {
+// The lost database may have applied a swap without answering it. Either answer is safe. Leaving
+// members may have been deleted, so they leave, and a third replica is not added.
+void apply_requested_swap(const wire::LeaseReport& report, const wire::StripeGrant& grant,
+                          StripeRecord& stripe) {
   const wire::Capability& capability = grant.capability;
-  if (!capability.has_candidate() || capability.stripe_index >= report.stripes.size() ||
-      report.stripes[capability.stripe_index].swap_membership_version != grant.membership_version) {
-    return std::nullopt;
+  stripe.candidate.reset();
+  if (capability.stripe_index >= report.stripes.size() ||
+      report.stripes[capability.stripe_index].swap_membership_version != grant.membership_version)
+    return;
+  if (grant.leaving_slots && can_remove_slots(stripe.get_layout(), *grant.leaving_slots)) {
+    remove_copy(stripe, *grant.leaving_slots);
+  } else if (capability.has_candidate() && capability.replaced_slot != kCandidateSlot) {
+    const auto [member_id, store_id] = capability.members[kCandidateSlot];
+    stripe.candidate = {{member_id, store_id}, capability.replaced_slot};
   }
-  const auto [member_id, store_id] = capability.members[kCandidateSlot];
-  return Candidate{{member_id, store_id}, capability.replaced_slot};
 }
 
 // Returns whether the holder may lack a change of the rates or the standby that the backup or the
@@ -156,11 +162,11 @@ VolumeRecord apply_claim(const Context& context, const api::HolderReport& report
   for (const wire::StripeGrant& grant : claim.stripes) {
     StripeRecord& stripe = volume.stripes[grant.capability.stripe_index];
     const QuorumLayout layout = grant.capability.get_layout();
-    if (stripe.get_layout() != layout) stripe = make_stripe(layout);
+    if (stripe.get_layout() != layout) reset_layout(stripe, layout);
     for (const std::uint32_t slot : layout.get_members())
       stripe.members[slot] = {grant.capability.members[slot].member_id,
                               grant.capability.members[slot].store_id};
-    stripe.candidate = find_requested_swap(report.report, grant);
+    apply_requested_swap(report.report, grant, stripe);
     stripe.grant_revision = grant.capability.issued_revision;
     add_abandoned_members(grant.abandoned_members, stripe);
     stripe.origin_sequence = grant.capability.origin.sequence;

@@ -10,7 +10,9 @@
 #include "control_plane/controller/logic/leases/lease_claims.h"
 #include "control_plane/controller/logic/metering/io_account.h"
 #include "control_plane/controller/logic/repair/absent_members.h"
+#include "control_plane/controller/logic/repair/conversion.h"
 #include "control_plane/controller/logic/repair/maintenance.h"
+#include "control_plane/controller/logic/repair/replacement.h"
 #include "control_plane/controller/logic/restore/restore.h"
 #include "control_plane/controller/logic/volumes/clones.h"
 #include "control_plane/controller/logic/volumes/rollback.h"
@@ -79,6 +81,7 @@ wire::StripeGrant build_grant(const Context& context, const VolumeRecord& volume
   grant.membership_version = stripe.membership_version;
   grant.needs_inspection = needs_inspection(context.state, stripe);
   grant.given_up_slots = stripe.filter_slots(&Member::is_given_up);
+  grant.leaving_slots = stripe.leaving_slots;
   grant.avoided_slot = find_avoided_slot(context.state, stripe);
   grant.p99_budget_us = volume.tier.p99_budget_us;
   if (volume.lease.attach_epoch != volume.lease.epoch)
@@ -130,29 +133,38 @@ const VolumeRecord* find_held_volume(const Context& context, const wire::LeaseRe
   return volume;
 }
 
+void keep_replaced_member(const Member& replaced, std::uint32_t slot, StripeRecord& stripe) {
+  stripe.replaced_member.reset();
+  if (!replaced.is_lost) stripe.replaced_member = {{replaced.member_id, replaced.store_id}, slot};
+}
+
 // Raises the version even if there is nothing to swap in, because that is the holder's answer.
-void swap_candidate(const ClusterState& state, StripeRecord& stripe) {
-  if (const auto& candidate = stripe.candidate;
-      candidate && !candidate->member.is_lost &&
-      state.get_store(candidate->member.store_id).is_current) {
-    const Member replaced =
-        std::exchange(stripe.members[candidate->replaced_slot], candidate->member);
-    stripe.confirmed_generations[candidate->replaced_slot] = 0;
+void apply_swap(const Context& context, StripeRecord& stripe) {
+  const std::optional<Candidate> candidate = std::exchange(stripe.candidate, std::nullopt);
+  const bool is_intact = candidate && !candidate->member.is_lost &&
+                         context.state.get_store(candidate->member.store_id).is_current;
+  if (const std::optional<SlotSet> slots = std::exchange(stripe.leaving_slots, std::nullopt)) {
+    // Without the answer, the holder can fail over with the leaving replica alone.
+    keep_replaced_member(stripe.members[slots->front()], /*slot=*/0, stripe);
+    remove_copy(stripe, *slots);
+  } else if (is_intact && candidate->replaced_slot == kCandidateSlot) {
     stripe.replaced_member.reset();
-    if (!replaced.is_lost)
-      stripe.replaced_member = {{replaced.member_id, replaced.store_id}, candidate->replaced_slot};
+    add_copy(stripe, candidate->member, make_missing_member(context.generate_id<MemberId>()));
+  } else if (is_intact) {
+    const std::uint32_t slot = candidate->replaced_slot;
+    keep_replaced_member(std::exchange(stripe.members[slot], candidate->member), slot, stripe);
+    stripe.confirmed_generations[slot] = 0;
   }
-  stripe.candidate.reset();
   stripe.raise_membership_version();
 }
 
-void apply_stripe_report(const ClusterState& state, const wire::StripeReport& report,
+void apply_stripe_report(const Context& context, const wire::StripeReport& report,
                          StripeRecord& stripe) {
   visit_members(stripe, [&](Member& member, std::uint32_t) {
     member.is_lost |= absl::c_linear_search(report.lost_member_ids, member.member_id);
   });
   if (!report.swap_membership_version) stripe.replaced_member.reset();
-  if (report.swap_membership_version == stripe.membership_version) swap_candidate(state, stripe);
+  if (report.swap_membership_version == stripe.membership_version) apply_swap(context, stripe);
   // A holder that is waiting for the answer to a swap describes the previous membership.
   stripe.is_clean = report.is_clean && !report.swap_membership_version &&
                     absl::c_none_of(stripe.members, std::mem_fn(&Member::is_lost));
@@ -165,7 +177,9 @@ void apply_stripe_report(const ClusterState& state, const wire::StripeReport& re
   stripe.full_member_id = report.full_member_id;
   stripe.is_isolated = report.is_isolated.value_or(false);
   stripe.needs_replica_renewal = report.needs_replica_renewal.value_or(false);
-  if (report.is_available) stripe.excluded_slots = report.excluded_slots;
+  stripe.needs_witness =
+      report.needs_witness && !report.swap_membership_version && stripe.get_layout() == kTwoCopies;
+  if (report.is_available && !report.is_converting) stripe.excluded_slots = report.excluded_slots;
   if (report.member_progress && report.member_progress->size() <= stripe.members.size()) {
     stripe.member_progress = *report.member_progress;
     stripe.has_final_progress = true;
@@ -180,16 +194,17 @@ bool has_current_replicas(const wire::StripeReport& report, QuorumLayout layout)
 }
 
 // Adds the writes of other records than `volume` to `transaction`.
-void apply_report(const ClusterState& state, const wire::LeaseReport& report, VolumeRecord& volume,
+void apply_report(const Context& context, const wire::LeaseReport& report, VolumeRecord& volume,
                   Transaction& transaction) {
   const bool was_moving = volume.has_destination();
-  complete_snapshot(state, report, volume, transaction);
+  complete_snapshot(context.state, report, volume, transaction);
   for (std::size_t index = 0; index < report.stripes.size(); ++index) {
     StripeRecord& stripe = volume.stripes[index];
-    apply_stripe_report(state, report.stripes[index], stripe);
+    apply_stripe_report(context, report.stripes[index], stripe);
     if (has_current_replicas(report.stripes[index], stripe.get_layout()))
       stripe.replicated_snapshot_id = volume.get_last_complete_snapshot_id();
   }
+  finish_conversion(volume);
   volume.lease.report_number = report.report_number;
   volume.lease.is_takeover &= !report.is_exclusive;
   if (volume.interim_allocation && was_moving && !volume.has_destination()) {
@@ -300,6 +315,8 @@ Transaction plan_reports(const Context& context, std::span<const api::HolderRepo
   Transaction transaction = plan_claims(context, reports);
   if (!transaction.empty()) return transaction;
   std::set<VolumeId> written_volume_ids;
+  std::optional<Placer> placer;
+  bool has_booked = false;
   for (const auto& [report, grants_revision, activity, claim] : reports) {
     // The holder repeats its whole report once it has the grants of the verified volume.
     if (state.precedes_restore(grants_revision)) continue;
@@ -317,12 +334,17 @@ Transaction plan_reports(const Context& context, std::span<const api::HolderRepo
 
     VolumeRecord volume = *current;
     if (confirms_update) volume.lease.unconfirmed_update_revision.reset();
-    if (is_new) apply_report(state, report, volume, transaction);
+    if (is_new) apply_report(context, report, volume, transaction);
+    // Requests wait for the candidate, so the answer to this report has it.
+    if (absl::c_any_of(volume.stripes, std::mem_fn(&StripeRecord::needs_witness)))
+      has_booked |=
+          add_witness_candidates(context, volume, placer ? *placer : placer.emplace(context));
     volume.lease.confirmed_revision = kCommitRevision;
     volume.lease.is_report_requested = false;
     transaction.push_back(state.make_write(std::move(volume)));
     if (transaction.size() >= kTransactionVolumeCountMax) break;
   }
+  if (has_booked) transaction.push_back(state.make_admission_write());
   return transaction.empty() ? plan_suspensions(context, reports) : transaction;
 }
 
@@ -409,7 +431,7 @@ Transaction plan_detach(const Context& context, const wire::LeaseReport& report)
   Transaction transaction;
   if (find_held_volume(context, report) != nullptr) {
     if (volume.is_reader) return state.make_deletion(volume);
-    apply_report(state, report, volume, transaction);
+    apply_report(context, report, volume, transaction);
     // Without its final report, the holder may have failed over unnoticed.
     for (StripeRecord& stripe : volume.stripes) stripe.is_clean &= !report.stripes.empty();
     volume.lease.holder_kind == HolderKind::kRepair ? end_lease(volume, report.is_releasable)
@@ -458,6 +480,7 @@ void start_lease(VolumeRecord& volume, HolderKind holder_kind, const std::string
     stripe.has_final_progress = false;
     stripe.is_isolated = false;
     stripe.awaited_member.reset();
+    stripe.needs_witness = false;
   }
 }
 
@@ -473,6 +496,7 @@ void end_lease(VolumeRecord& volume, bool is_releasable) {
     stripe.is_available = true;
     stripe.replaced_member.reset();
     stripe.awaited_member.reset();
+    stripe.needs_witness = false;
   }
 }
 

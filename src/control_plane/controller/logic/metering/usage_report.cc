@@ -20,16 +20,22 @@ std::uint64_t sum_allocated_bytes(const ClusterState& state, const VolumeRecord&
 }
 
 api::MeteredTenant meter_tenant(const ClusterState& state, const std::string& name) {
-  const api::TenantUsage usage = state.get_tenant_usage(name);
-  api::MeteredTenant tenant{name, usage.volume_count, usage.size_bytes, usage.reservation_iops};
+  api::MeteredTenant tenant{name};
   for (const auto& [key, record] : state.list_deleted_io(name)) tenant.io += record.totals;
   const ClusterState::VolumeMap& volumes = state.get_volumes();
   for (auto entry = volumes.lower_bound(qualify_name(name, ""));
        entry != volumes.end() && entry->second->tenant == name; ++entry) {
     const VolumeRecord& volume = *entry->second;
     tenant.io += volume.io.totals;
-    if (!volume.is_reader && !volume.is_predecessor())
-      tenant.allocated_bytes += sum_allocated_bytes(state, volume);
+    if (volume.is_reader || volume.is_predecessor()) continue;
+    const std::uint64_t allocated_bytes = sum_allocated_bytes(state, volume);
+    ++tenant.volume_count;
+    tenant.size_bytes += volume.size_bytes;
+    tenant.reservation_iops += volume.qos.reservation_iops;
+    tenant.allocated_bytes += allocated_bytes;
+    if (volume.get_copy_count() < kCopyCountMax) continue;
+    tenant.three_copy_size_bytes += volume.size_bytes;
+    tenant.three_copy_allocated_bytes += allocated_bytes;
   }
   return tenant;
 }
@@ -44,7 +50,7 @@ api::MeteredVolumePage list_metered_volumes(const Context& context, const PageRe
                             .tenant = volume->tenant,
                             .volume_id = volume->volume_id,
                             .tier = volume->tier.name,
-                            .copy_count = volume->get_layout().get_copy_count(),
+                            .copy_count = volume->get_copy_count(),
                             .size_bytes = volume->size_bytes,
                             .reservation_iops = volume->qos.reservation_iops,
                             .allocated_bytes = sum_allocated_bytes(context.state, *volume),

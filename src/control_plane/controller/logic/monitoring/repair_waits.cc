@@ -36,9 +36,7 @@ std::optional<std::string> describe_replacement_wait(const Context& context,
   if (volume.is_reader || stripe.candidate) return std::nullopt;
   if (!can_replace(context, stripe, slot))
     return "a replacement waits for another member, which is down or in maintenance";
-  // A status must not use up the random numbers of the plans.
-  Context trial_context = context;
-  trial_context.generate_random = [] { return std::uint64_t{0}; };
+  const Context trial_context = context.without_random_numbers();
   Placer placer(trial_context);
   placer.place_replacement(volume, stripe_index, slot,
                            get_member_urgency(context, stripe.members[slot]) == Urgency::kLoss);

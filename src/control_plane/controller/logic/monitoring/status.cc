@@ -7,6 +7,7 @@
 #include "control_plane/controller/logic/monitoring/repair_waits.h"
 #include "control_plane/controller/logic/placement/placement.h"
 #include "control_plane/controller/logic/repair/absent_members.h"
+#include "control_plane/controller/logic/repair/conversion.h"
 #include "control_plane/controller/logic/repair/full_members.h"
 #include "control_plane/controller/logic/repair/maintenance.h"
 #include "control_plane/controller/logic/repair/recovery_progress.h"
@@ -45,9 +46,9 @@ api::StripeInfo describe_stripe(const Context& context, const VolumeRecord& volu
   api::StripeInfo info{get_stripe_health(context, volume, stripe), stripe.membership_version};
   visit_members(stripe, [&](const Member& member, std::uint32_t slot) {
     const StoreEntry& store = context.state.get_store(member.store_id);
-    const api::SlotRole role = &member != &stripe.members[slot]       ? kCandidate
-                               : stripe.get_layout().is_witness(slot) ? kWitness
-                                                                      : kReplica;
+    const api::SlotRole role = stripe.candidate && &member == &stripe.candidate->member ? kCandidate
+                               : stripe.get_layout().is_witness(slot)                   ? kWitness
+                                                                                        : kReplica;
     info.members.push_back({member.member_id, role, member.store_id, store.node_name,
                             store.shard_index, context.is_up(store) && !member.is_lost});
   });
@@ -190,10 +191,19 @@ void count_stripes(const Context& context, ClusterStatus& status) {
       status.degraded_stripe_count += health == Health::kDegraded;
       status.unavailable_stripe_count += health == Health::kUnavailable;
       status.replacement_count += stripe.is_repairing();
+      status.moving_member_count += stripe.is_adding_copy();
       for (const Member& member : stripe.members)
         status.moving_member_count += member.destination.has_value();
     }
-    if (worst_health == Health::kClean || status.problems.size() == kProblemCountMax) continue;
+    if (status.problems.size() == kProblemCountMax) continue;
+    if (worst_health == Health::kClean) {
+      if (const auto wait = describe_conversion_wait(context, volume)) {
+        add_problem(status,
+                    fmt::format("volume {} has two copies: {}",
+                                api::format_volume_name(volume.tenant, volume.name), *wait));
+      }
+      continue;
+    }
     for (std::size_t index = 0; note.empty() && index < volume.stripes.size(); ++index)
       if (const auto wait = describe_repair_wait(context, volume, index)) note = ": " + *wait;
     add_problem(status, fmt::format("volume {} is {}{}",
@@ -218,7 +228,7 @@ void sum_capacities(const Context& context, ClusterStatus& status) {
     stores.push_back(&store);
     domains.insert(store.failure_domain);
   }
-  status.reservable_iops = status.reserved_iops;
+  status.reservable_iops = status.three_copy_reservable_iops = status.reserved_iops;
   if (domains.size() < kTwoCopies.get_member_count()) {
     // Nodes that have never sent a heartbeat are unknown, and cause no other problem.
     if (!status.problems.empty()) return;
@@ -230,7 +240,13 @@ void sum_capacities(const Context& context, ClusterStatus& status) {
     const std::uint64_t capacity_iops = store->record.heartbeat.capacity_iops;
     const std::uint64_t free_iops =
         capacity_iops - std::min(capacity_iops, get_booked_iops(context, *store));
-    status.reservable_iops += free_iops / store->booking.get_cost_per_reserved_iops(domains.size());
+    const auto get_reservable_iops = [&](QuorumLayout layout) {
+      return domains.size() < layout.get_member_count()
+                 ? 0
+                 : free_iops / store->booking.get_cost_per_reserved_iops(layout, domains.size());
+    };
+    status.reservable_iops += get_reservable_iops(kTwoCopies);
+    status.three_copy_reservable_iops += get_reservable_iops(kThreeCopies);
   }
 }
 
@@ -245,7 +261,7 @@ api::VolumeInfo summarize_volume(const Context& context, const VolumeRecord& vol
                        .qos = volume.get_granted_qos(),
                        .p99_budget_us = volume.tier.p99_budget_us,
                        .stripe_count = static_cast<std::uint32_t>(volume.stripes.size()),
-                       .copy_count = volume.get_layout().get_copy_count(),
+                       .copy_count = volume.get_copy_count(),
                        .is_held_for_repair = volume.lease.holder_kind == HolderKind::kRepair,
                        .lease_epoch = volume.lease.epoch,
                        .overrides = volume.overrides};
@@ -258,7 +274,9 @@ api::VolumeInfo summarize_volume(const Context& context, const VolumeRecord& vol
     if (record != &volume) info.predecessors.push_back(record->name);
   if (volume.is_predecessor()) info.successor = context.state.get_current_volume(volume).name;
   if (volume.interim_allocation) info.pending_allocation = volume.get_booked_allocation();
-  info.is_update_pending = volume.interim_allocation || volume.lease.unconfirmed_update_revision;
+  info.pending_copy_count = volume.pending_copy_count;
+  info.is_update_pending = volume.interim_allocation || volume.pending_copy_count ||
+                           volume.lease.unconfirmed_update_revision;
   if (const std::string_view holder = volume.lease.get_attachment_holder(); !holder.empty())
     info.holder = holder;
   if (volume.lease.attach_epoch != LeaseEpoch{} && !volume.lease.has_attachment_ended)

@@ -31,7 +31,7 @@ std::uint64_t get_snapshot_bytes(const VolumeRecord& volume, const StripeRecord&
 Demand get_demand_for_size(const VolumeRecord& volume, const StripeRecord& stripe,
                            std::uint32_t slot, std::uint64_t size_bytes) {
   if (volume.is_reader) return {.is_witness = stripe.get_layout().is_witness(slot)};
-  const bool survives_two_failures = stripe.get_layout() == kThreeCopies;
+  const bool survives_two_failures = stripe.get_layout() == kThreeCopies || stripe.is_adding_copy();
   const std::uint64_t stripe_count = volume.stripes.size();
   const std::uint64_t base_iops = divide_rounding_up(volume.qos.reservation_iops, stripe_count);
   const std::uint64_t data_bytes = get_stripe_block_count(size_bytes, volume) * kBlockBytes;
@@ -186,9 +186,17 @@ std::uint64_t Booking::sum_iops(const Demand& extra, std::uint64_t extra_base_io
 
 // Two replicas book the base share. The loss of either adds a whole IOPS on the other and the
 // witness together, and of a store's other domains only the largest counts.
-double Booking::get_cost_per_reserved_iops(std::size_t domain_count) const {
-  const double base_cost = 2 * replica_cost_percent_ / 100.0;
-  const double headroom = std::max(2.0 / (domain_count - 1), base_cost * kHeadroomPercentMin / 100);
+//
+// With three copies, the loss of each of three replicas adds two IOPS on the four other members.
+// FailoverLoads books twice the largest domain, but each member at most once.
+double Booking::get_cost_per_reserved_iops(QuorumLayout layout, std::size_t domain_count) const {
+  const double replica_cost = replica_cost_percent_ / 100.0;
+  const double base_cost = layout.get_copy_count() * replica_cost;
+  const double failover_cost =
+      layout == kTwoCopies
+          ? 2.0 / (domain_count - 1)
+          : std::min(2 * 6.0 / (domain_count - 1), 3 * (1 - replica_cost) + 2 * replica_cost);
+  const double headroom = std::max(failover_cost, base_cost * kHeadroomPercentMin / 100);
   return qos::kReservationMargin * (base_cost + headroom);
 }
 

@@ -123,7 +123,7 @@ class Booking {
   }
   std::uint64_t get_base_iops() const { return base_iops_; }
   // Returns what one reserved IOPS books in a cluster of such stores.
-  double get_cost_per_reserved_iops(std::size_t domain_count) const;
+  double get_cost_per_reserved_iops(QuorumLayout layout, std::size_t domain_count) const;
 
   // Return the largest failover load among the domains of `demand` alone.
   std::uint64_t get_failover_iops(const Demand& demand) const {

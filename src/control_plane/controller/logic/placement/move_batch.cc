@@ -75,8 +75,8 @@ bool MoveBatch::is_movable(const VolumeRecord& volume, const StripeRecord& strip
       stripe.is_available && stripe.excluded_slots.contains(slot) &&
       context_.state.get_store(stripe.members[slot].store_id).record.heartbeat.has_slow_device;
   return !volume.is_reader && !volume.interim_allocation && !volume.lease.is_report_requested &&
-         (stripe.is_clean || is_left_out) && !stripe.candidate && !stripe.has_destination() &&
-         !needs_inspection(context_.state, stripe) &&
+         (stripe.is_clean || is_left_out) && !volume.pending_copy_count && !stripe.candidate &&
+         !stripe.has_destination() && !needs_inspection(context_.state, stripe) &&
          context_.state.list_unconfirmed_slots(volume, stripe).empty() &&
          std::ranges::all_of(stripe.members, is_intact);
 }

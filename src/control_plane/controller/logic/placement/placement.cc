@@ -6,6 +6,7 @@
 
 #include "common/base/geometry.h"
 #include "common/config/units.h"
+#include "control_plane/controller/logic/repair/conversion.h"
 #include "control_plane/controller/logic/repair/full_members.h"
 #include "control_plane/controller/logic/repair/replacement.h"
 #include "keel/status.h"
@@ -176,24 +177,24 @@ std::optional<std::uint32_t> Placer::find_exceeded_replica(const VolumeRecord& v
 void Placer::place_clone_witness(VolumeRecord& clone, std::size_t stripe_index,
                                  std::uint32_t slot) {
   StripeRecord& stripe = clone.stripes[stripe_index];
-  StoreId& witness_store_id = stripe.members[slot].store_id;
+  Member& member = stripe.members[slot];
   const Search search = start_search(clone, stripe, slot);
   const auto is_admitted = [&](const Target& option) {
     return has_free_iops(option, search.demand) && has_free_bytes(option, search.demand, 0);
   };
   const FamilyKey family_key = make_family_key(clone, stripe_index, slot);
-  load_family_stores(family_key).try_emplace(witness_store_id);
+  load_family_stores(family_key).try_emplace(member.store_id);
   const Target* witness = find_family_target(search, family_key, [&](const Target& option) {
     return is_admitted(option) &&
            get_booked_share(context_, *option.store, option.get_booking()) <= kFamilyBookedShareMax;
   });
   if (witness == nullptr) witness = find_target(search, is_admitted);
-  if (witness != nullptr) witness_store_id = witness->store->get_id();
+  if (witness != nullptr) member = {member.member_id, witness->store->get_id()};
 }
 
 void Placer::place_clone(VolumeRecord& clone) {
   for (std::size_t index = 0; index < clone.stripes.size(); ++index) {
-    for (const std::uint32_t slot : clone.get_layout().get_witnesses())
+    for (const std::uint32_t slot : clone.stripes[index].get_layout().get_witnesses())
       place_clone_witness(clone, index, slot);
     book_stripes(clone, {&clone.stripes[index], 1}, &Booking::add_demand);
   }
@@ -204,8 +205,7 @@ void Placer::place_clone(VolumeRecord& clone) {
 }
 
 void Placer::admit_snapshot(const VolumeRecord& previous, const VolumeRecord& volume) {
-  book_stripes(previous, previous.stripes, &Booking::remove_demand);
-  book_stripes(volume, volume.stripes, &Booking::add_demand);
+  rebook_volume(previous, volume);
   require_space(volume, "a snapshot books the volume's size until it is taken, and");
   require_reclaimed_space(volume);
 }
@@ -255,9 +255,13 @@ void Placer::require_space(const VolumeRecord& volume, std::string_view purpose)
   }
 }
 
-void Placer::refit_volume(const VolumeRecord& previous, VolumeRecord& volume) {
+void Placer::rebook_volume(const VolumeRecord& previous, const VolumeRecord& volume) {
   book_stripes(previous, previous.stripes, &Booking::remove_demand);
   book_stripes(volume, volume.stripes, &Booking::add_demand);
+}
+
+void Placer::refit_volume(const VolumeRecord& previous, VolumeRecord& volume) {
+  rebook_volume(previous, volume);
   move_excess_members(volume);
   require_reclaimed_space(volume);
 }
@@ -267,10 +271,11 @@ void Placer::move_excess_members(VolumeRecord& volume) {
     return has_known_capacity(*target.store) && (exceeds_iops(target) || exceeds_bytes(target));
   };
   // Replicas go first, because a witness adds to a booking only if it is in the worst domain.
-  for (const std::uint32_t slot : volume.get_layout().get_members()) {
+  for (const std::uint32_t slot : kThreeCopies.get_members()) {
     for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
       const StripeRecord& stripe = volume.stripes[index];
-      if (!stripe.candidate && is_exceeded(get_target(stripe.members[slot].store_id)))
+      if (slot < stripe.members.size() && !stripe.candidate &&
+          is_exceeded(get_target(stripe.members[slot].store_id)))
         plan_move(volume, index, slot, [](const StoreEntry&) { return true; });
     }
   }
@@ -282,6 +287,80 @@ void Placer::move_excess_members(VolumeRecord& volume) {
                      "whose members no other shard can take");
     });
   }
+}
+
+void Placer::admit_third_copies(VolumeRecord volume) {
+  for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
+    StripeRecord& stripe = volume.stripes[index];
+    if (stripe.get_layout() == kThreeCopies) continue;
+    const auto converted = book_third_copy(volume, index, [](const Target&) { return true; });
+    if (!converted) {
+      refuse_volume(context_, volume,
+                    fmt::format("copy_count=3 needs {}; add nodes", missing_capacity_));
+    }
+    stripe = *converted;
+  }
+}
+
+std::optional<StoreId> Placer::place_third_copy(const VolumeRecord& volume,
+                                                std::size_t stripe_index,
+                                                const std::set<StoreId>& excluded_store_ids) {
+  constexpr std::uint32_t kSlot = kCopyCountMin;
+  missing_capacity_ = {};
+  if (!can_send_copy(volume.stripes[stripe_index], kCandidateSlot)) return std::nullopt;
+  const auto converted = book_third_copy(volume, stripe_index, [&](const Target& option) {
+    return !excluded_store_ids.contains(option.store->get_id()) &&
+           option.incoming_rebuild_count < context_.policy.rebuilds_per_store;
+  });
+  if (!converted) return std::nullopt;
+  return count_copy(*converted, kSlot, get_target(converted->members[kSlot].store_id));
+}
+
+std::optional<StripeRecord> Placer::book_third_copy(
+    const VolumeRecord& volume, std::size_t stripe_index,
+    absl::FunctionRef<bool(const Target&)> is_ready) {
+  const StripeRecord& stripe = volume.stripes[stripe_index];
+  StripeRecord converted = stripe;
+  converted.candidate.reset();
+  for (Member& member : converted.members) member = {member.member_id, member.get_final_store_id()};
+  add_copy(converted, {}, {});
+  for (const std::uint32_t slot :
+       converted.filter_slots([](const Member& member) { return member == Member{}; })) {
+    const Search search = start_search(volume, converted, slot);
+    const auto is_admitted = [&](const Target& option) {
+      return has_free_iops(option, search.demand) && has_free_bytes(option, search.demand, 0) &&
+             has_space_for_copy(context_.state, *option.store, volume, converted, slot,
+                                option.incoming_rebuild_count);
+    };
+    const auto is_eligible = [&](const Target& option) {
+      return is_admitted(option) && (search.demand.is_witness || is_ready(option));
+    };
+    const FamilyKey family_key{volume.get_family_id(), stripe_index, search.demand.is_witness};
+    Target* target = find_family_target(search, family_key, is_eligible);
+    if (target == nullptr) target = find_target(search, is_eligible);
+    if (target == nullptr) {
+      if (find_target(search, [](const Target&) { return true; }) == nullptr) {
+        missing_capacity_ = "5 failure domains with an active node that is up";
+      } else if (find_target(search, is_admitted) == nullptr) {
+        missing_capacity_ = "a shard with unbooked space and IOPS";
+      }
+      return std::nullopt;
+    }
+    add_family_store(family_key, *target);
+    converted.members[slot].store_id = target->store->get_id();
+  }
+  // The present members book a second failure from now on.
+  book_stripes(volume, {&stripe, 1}, &Booking::remove_demand);
+  book_stripes(volume, {&converted, 1}, &Booking::add_demand);
+  const auto is_exceeded = [&](const Member& member) {
+    const Target& target = get_target(member.store_id);
+    return has_known_capacity(*target.store) && (exceeds_iops(target) || exceeds_bytes(target));
+  };
+  if (std::ranges::none_of(converted.members, is_exceeded)) return converted;
+  book_stripes(volume, {&converted, 1}, &Booking::remove_demand);
+  book_stripes(volume, {&stripe, 1}, &Booking::add_demand);
+  missing_capacity_ = "room for a second failure on the shards of its present members";
+  return std::nullopt;
 }
 
 const StoreEntry* Placer::plan_move(VolumeRecord& volume, std::size_t stripe_index,
@@ -508,7 +587,7 @@ Placer::Search Placer::start_search(const VolumeRecord& volume, const StripeReco
   for (const StripeRecord& other_stripe : volume.stripes) {
     visit_members(other_stripe, [&](const Member& member, std::uint32_t other_slot) {
       const bool has_same_role =
-          stripe.get_layout().is_witness(other_slot) == search.demand.is_witness;
+          other_stripe.get_layout().is_witness(other_slot) == search.demand.is_witness;
       if (!has_same_role || member.store_id == StoreId{}) return;
       const StoreEntry* store = state.find_store(member.get_final_store_id());
       if (store == nullptr || !store->is_current) return;

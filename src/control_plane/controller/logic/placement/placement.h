@@ -52,13 +52,23 @@ class Placer {
   // their stores for that. Throws like place_volume.
   void refit_volume(const VolumeRecord& previous, VolumeRecord& volume);
 
+  // Books `volume` instead of `previous`, whether or not it fits.
+  void rebook_volume(const VolumeRecord& previous, const VolumeRecord& volume);
+  // Throws like place_volume unless each stripe of `volume`, which is booked, can have three
+  // copies.
+  void admit_third_copies(VolumeRecord volume);
+  // Returns a store for a third replica of a stripe with two copies, or nothing if the stripe does
+  // not fit with three or if the copy must wait.
+  std::optional<StoreId> place_third_copy(const VolumeRecord& volume, std::size_t stripe_index,
+                                          const std::set<StoreId>& excluded_store_ids = {});
+
   // Returns a store for a member that replaces the one in `slot`, or nothing if none has the
   // capacity now. An urgent replacement restores redundancy, and exceeds a store's IOPS if it must.
   std::optional<StoreId> place_replacement(const VolumeRecord& volume, std::size_t stripe_index,
                                            std::uint32_t slot, bool is_urgent,
                                            const std::set<StoreId>& excluded_store_ids = {});
-  // Returns what all stores lacked in the last place_replacement. It is empty if that succeeded, or
-  // if its copy only has to wait for others.
+  // Returns what all stores lacked in the last place_replacement or place_third_copy. It is empty
+  // if that succeeded, or if its copy only has to wait for others.
   std::string_view get_missing_capacity() const { return missing_capacity_; }
 
   // Gives the member in `slot` the best destination that admits it and that `is_eligible` accepts,
@@ -118,6 +128,10 @@ class Placer {
                                                      const StoreEntry& store);
   void place_clone_witness(VolumeRecord& clone, std::size_t stripe_index, std::uint32_t slot);
   void move_excess_members(VolumeRecord& volume);
+  // Books the stripe with three copies and returns it. The new replica's store satisfies
+  // `is_ready`.
+  std::optional<StripeRecord> book_third_copy(const VolumeRecord& volume, std::size_t stripe_index,
+                                              absl::FunctionRef<bool(const Target&)> is_ready);
   Search start_search(const VolumeRecord& volume, const StripeRecord& stripe, std::uint32_t slot);
   // Returns the best target that `is_eligible` accepts, outside the excluded failure domains.
   Target* find_target(const Search& search, absl::FunctionRef<bool(const Target&)> is_eligible);

@@ -57,7 +57,9 @@ std::vector<SampledMember> sample_low_demand_members(const Context& context,
     if (absl::c_any_of(heartbeat.demand.busiest_members, is_busy)) continue;
     const VolumeRecord& volume = *context.state.find_volume(member.volume_id);
     const std::uint32_t slot =
-        member.role == MemberRole::kWitness ? volume.get_layout().get_witnesses().front() : 0;
+        member.role == MemberRole::kWitness
+            ? volume.stripes[member.stripe_index].get_layout().get_witnesses().front()
+            : 0;
     members.push_back({member.member_id,
                        get_demand(volume, volume.stripes[member.stripe_index], slot),
                        make_family_key(volume, member.stripe_index, slot)});

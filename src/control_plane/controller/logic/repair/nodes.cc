@@ -450,7 +450,8 @@ void check_drain(const ClusterState& state, const NodeRecord& node) {
     for (const StoreRecord& store : *stores) {
       for (const auto& [member_id, member] : state.get_store(store.heartbeat.store_id).members)
         needed_count = std::max(
-            needed_count, state.find_volume(member.volume_id)->get_layout().get_member_count());
+            needed_count, QuorumLayout{state.find_volume(member.volume_id)->get_target_copy_count()}
+                              .get_member_count());
     }
   }
   if (domains.size() < needed_count && state.count_members(node) > 0) {

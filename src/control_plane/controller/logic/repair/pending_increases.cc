@@ -29,9 +29,10 @@ bool plan_first_moves(const Context& context, Placer& placer, VolumeRecord& volu
     return context.state.get_store(member.get_final_store_id());
   };
   // Replicas go first, because a witness adds to a booking only if it is in the worst domain.
-  for (std::uint32_t slot = 0; slot < volume.stripes.front().members.size(); ++slot) {
+  for (const std::uint32_t slot : kThreeCopies.get_members()) {
     for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
-      if (lacks_capacity(get_store(volume.stripes[index].members[slot])))
+      const auto& members = volume.stripes[index].members;
+      if (slot < members.size() && lacks_capacity(get_store(members[slot])))
         placer.plan_move(volume, index, slot, [](const StoreEntry&) { return true; });
     }
   }
@@ -73,7 +74,7 @@ std::optional<VolumeRecord> readmit_increase(const Context& context, const Volum
     return std::nullopt;
   }
   for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
-    for (const std::uint32_t slot : volume.get_layout().get_members()) {
+    for (const std::uint32_t slot : volume.stripes[index].get_layout().get_members()) {
       const Member& member = volume.stripes[index].members[slot];
       // A member's own store is booked with the increase too, until the member has left it.
       const StoreEntry& store = context.state.get_store(member.store_id);

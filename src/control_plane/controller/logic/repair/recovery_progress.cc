@@ -39,6 +39,8 @@ std::uint64_t estimate_copy_bytes(const Context& context) {
   for (const VolumeId volume_id : find_affected_volumes(state, is_replaced)) {
     const VolumeRecord& volume = *state.find_volume(volume_id);
     for (const StripeRecord& stripe : volume.stripes) {
+      if (volume.pending_copy_count == kCopyCountMax && stripe.get_layout() == kTwoCopies)
+        copy_bytes += estimate_replica_bytes(context, volume, stripe, /*slot=*/0);
       for (const std::uint32_t slot : stripe.get_layout().get_replicas()) {
         if (get_member_urgency(context, stripe.members[slot]) != Urgency::kNone) {
           copy_bytes += estimate_replica_bytes(context, volume, stripe, slot);

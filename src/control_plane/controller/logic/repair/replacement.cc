@@ -4,6 +4,7 @@
 
 #include "control_plane/controller/logic/leases/leases.h"
 #include "control_plane/controller/logic/repair/absent_members.h"
+#include "control_plane/controller/logic/repair/conversion.h"
 #include "control_plane/controller/logic/repair/full_members.h"
 #include "control_plane/controller/logic/repair/given_up_members.h"
 #include "control_plane/controller/logic/repair/maintenance.h"
@@ -32,9 +33,9 @@ const Member* find_conflicting_member(const ClusterState& state, const StripeRec
 bool is_unsuitable(const Context& context, StoreId store_id, const StripeRecord& stripe,
                    std::uint32_t slot) {
   const StoreEntry& store = context.state.get_store(store_id);
-  if (stripe.get_layout().is_replica(slot) && store_id != stripe.members[slot].store_id &&
-      is_refusing_syncs(store))
-    return true;
+  const bool needs_copy = slot == kCandidateSlot || (stripe.get_layout().is_replica(slot) &&
+                                                     store_id != stripe.members[slot].store_id);
+  if (needs_copy && is_refusing_syncs(store)) return true;
   return get_urgency(context, store) != Urgency::kNone || is_in_maintenance(store) ||
          context.has_timed_out(store.heartbeat_time, context.policy.holder_timeout);
 }
@@ -107,6 +108,10 @@ bool is_candidate_obsolete(const Context& context, const VolumeRecord& volume,
                            const StripeRecord& stripe) {
   const auto& [member, replaced_slot] = *stripe.candidate;
   if (member.is_lost || is_unsuitable(context, member.store_id, stripe, replaced_slot)) return true;
+  if (stripe.is_adding_copy()) return false;
+  // The holder notices the loss of the witness seconds before the controller does.
+  if (stripe.needs_witness && stripe.get_layout().is_witness(replaced_slot))
+    return !context.is_reachable(member);
   const Member& replaced = stripe.members[replaced_slot];
   Urgency urgency = get_member_urgency(context, replaced);
   // A failed shard opens its store again at every retry. After one return, a resync is the shorter
@@ -199,13 +204,68 @@ std::optional<StripeRecord> start_replacement(const Context& context, const Volu
   return stripe;
 }
 
+// The controller may not know yet that the witness's node is down, or its whole failure domain.
+std::optional<StoreId> place_witness(const Context& context, const VolumeRecord& volume,
+                                     std::size_t stripe_index, std::uint32_t slot, Placer& placer) {
+  const Member& witness = volume.stripes[stripe_index].members[slot];
+  const StoreEntry& silent_store = context.state.get_store(witness.store_id);
+  const bool is_node_suspect = silent_store.is_current && !witness.is_lost;
+  for (const auto field : {&StoreEntry::failure_domain, &StoreEntry::node_name}) {
+    std::set<StoreId> excluded_store_ids;
+    for (const StoreId store_id : context.state.get_store_ids()) {
+      if (is_node_suspect && context.state.get_store(store_id).*field == silent_store.*field)
+        excluded_store_ids.insert(store_id);
+    }
+    if (const auto store_id = placer.place_replacement(volume, stripe_index, slot,
+                                                       /*is_urgent=*/true, excluded_store_ids))
+      return store_id;
+  }
+  return std::nullopt;
+}
+
+// The copy to a replica's candidate may have taken an hour. It yields only once the controller
+// knows that the witness is down, which a restart of its node does not last long enough for.
+std::optional<StripeRecord> start_witness_replacement(const Context& context,
+                                                      const VolumeRecord& volume,
+                                                      std::size_t stripe_index, Placer& placer) {
+  const std::uint32_t slot = kTwoCopies.get_witnesses().front();
+  const StripeRecord& current = volume.stripes[stripe_index];
+  if (!current.needs_witness || current.is_replacing(slot) ||
+      (current.candidate && context.is_live(current.members[slot])))
+    return std::nullopt;
+  const std::optional<StoreId> store_id =
+      place_witness(context, volume, stripe_index, slot, placer);
+  if (!store_id) return std::nullopt;
+  StripeRecord stripe = current;
+  if (stripe.members[slot].destination) stripe.members[slot].destination = store_id;
+  add_candidate(context, stripe, slot, *store_id);
+  return stripe;
+}
+
+// Gives the reader's stripe its parent's layout. The members that are on the right stores stay.
+void follow_layout(const StripeRecord& parent_stripe, StripeRecord& stripe) {
+  const StripeRecord previous = stripe;
+  const QuorumLayout layout = parent_stripe.get_layout();
+  reset_layout(stripe, layout);
+  for (const std::uint32_t slot : layout.get_members()) {
+    for (const std::uint32_t previous_slot : previous.get_layout().get_members()) {
+      if (previous.members[previous_slot].store_id == parent_stripe.members[slot].store_id &&
+          previous.get_layout().is_witness(previous_slot) == layout.is_witness(slot) &&
+          !previous.members[previous_slot].is_lost)
+        stripe.members[slot] = previous.members[previous_slot];
+    }
+  }
+}
+
 // Returns the reader's changed stripe, if it is not on its parent's stores. A reader has no writes
 // that a change of members could lose, so it needs neither a candidate nor its holder.
 std::optional<StripeRecord> follow_parent(const Context& context, const VolumeRecord& reader,
                                           std::size_t stripe_index) {
-  const auto& parent_members =
-      context.state.find_volume(reader.origin->volume_id)->stripes[stripe_index].members;
+  const StripeRecord& parent_stripe =
+      context.state.find_volume(reader.origin->volume_id)->stripes[stripe_index];
+  const auto& parent_members = parent_stripe.members;
   StripeRecord stripe = reader.stripes[stripe_index];
+  if (stripe.get_layout() != parent_stripe.get_layout()) follow_layout(parent_stripe, stripe);
   for (const std::uint32_t slot : stripe.get_layout().get_members()) {
     Member& member = stripe.members[slot];
     if ((member.is_lost || member.store_id != parent_members[slot].store_id) &&
@@ -293,15 +353,25 @@ std::optional<VolumeRecord> update_candidates(const Context& context, const Volu
   std::optional<VolumeRecord> changed;
   for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
     const StripeRecord& stripe = volume.stripes[index];
+    const VolumeRecord& current = changed ? *changed : volume;
     std::optional<StripeRecord> changed_stripe;
     if (volume.is_reader) {
       changed_stripe = follow_parent(context, volume, index);
-    } else if (auto moved = move_unsyncable_replica(context, changed ? *changed : volume, index,
-                                                    placer, stalls.avoided_store_ids)) {
+    } else if (auto urgent = start_witness_replacement(context, current, index, placer)) {
+      changed_stripe = std::move(urgent);
+    } else if (auto moved = move_unsyncable_replica(context, current, index, placer,
+                                                    stalls.avoided_store_ids)) {
       changed_stripe = std::move(moved);
+    } else if (auto converted =
+                   update_conversion(context, current, index, placer,
+                                     volume.pending_copy_count && choose_slot(context, stripe),
+                                     stalls.avoided_store_ids)) {
+      changed_stripe = std::move(converted);
     } else if (!stripe.candidate) {
-      changed_stripe = start_replacement(context, changed ? *changed : volume, index, placer,
-                                         stalls.avoided_store_ids, choose_slot(context, stripe));
+      if (!stripe.leaving_slots) {
+        changed_stripe = start_replacement(context, current, index, placer,
+                                           stalls.avoided_store_ids, choose_slot(context, stripe));
+      }
     } else if (is_candidate_obsolete(context, volume, stripe) ||
                stalls.member_ids.contains(stripe.candidate->member.member_id)) {
       cancel_candidate(changed_stripe.emplace(stripe));
@@ -320,6 +390,17 @@ std::optional<VolumeRecord> update_candidates(const Context& context, const Volu
   return changed;
 }
 
+bool add_witness_candidates(const Context& context, VolumeRecord& volume, Placer& placer) {
+  bool is_changed = false;
+  for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
+    if (auto stripe = start_witness_replacement(context, volume, index, placer)) {
+      volume.stripes[index] = std::move(*stripe);
+      is_changed = true;
+    }
+  }
+  return is_changed;
+}
+
 bool awaits_candidate(const Context& context, const VolumeRecord& volume) {
   return !volume.is_reader && absl::c_any_of(volume.stripes, [&](const StripeRecord& stripe) {
     return !stripe.candidate && choose_slot(context, stripe);
@@ -328,7 +409,8 @@ bool awaits_candidate(const Context& context, const VolumeRecord& volume) {
 
 bool can_fill_candidate(const Context& context, const StripeRecord& stripe) {
   return context.is_reachable(stripe.candidate->member) &&
-         can_replace(context, stripe, stripe.candidate->replaced_slot);
+         (stripe.is_adding_copy() ? can_convert(context, stripe)
+                                  : can_replace(context, stripe, stripe.candidate->replaced_slot));
 }
 
 void cancel_moves(const Context& context, VolumeRecord& volume) {
@@ -356,6 +438,7 @@ bool has_repair_work(const Context& context, const VolumeRecord& volume) {
 
 bool can_copy(const Context& context, const StripeRecord& stripe) {
   if (stripe.candidate) return can_fill_candidate(context, stripe);
+  if (stripe.leaving_slots) return can_convert(context, stripe);
   // A stale replica can rejoin while one of five members is down.
   const SlotSet live_slots = context.list_live_slots(stripe);
   const bool can_rejoin = live_slots.size() > stripe.get_layout().get_copy_count() &&

@@ -34,6 +34,9 @@ struct CandidateStalls {
 // needs one and can have one now, or nothing if that changes no stripe.
 std::optional<VolumeRecord> update_candidates(const Context& context, const VolumeRecord& volume,
                                               Placer& placer, const CandidateStalls& stalls);
+// Gives each stripe with needs_witness a candidate for its witness, if a store can take one.
+// Returns whether that has changed `volume`.
+bool add_witness_candidates(const Context& context, VolumeRecord& volume, Placer& placer);
 // Returns whether a stripe without a candidate could use one now.
 bool awaits_candidate(const Context& context, const VolumeRecord& volume);
 // Returns whether all stores that the copy to the stripe's candidate needs are up.

@@ -3,7 +3,6 @@
 #include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/placement/placement.h"
 #include "control_plane/controller/logic/repair/replacement.h"
-#include "control_plane/controller/logic/restore/volume_verification.h"
 #include "control_plane/controller/logic/volumes/clones.h"
 #include "keel/status.h"
 
@@ -33,6 +32,7 @@ void replace_lost_members(const Context& context, Placer& placer, VolumeRecord& 
   const Member survivor = stripe.members[find_surviving_slot(context, stripe).value()];
   SlotSet lost_slots = stripe.filter_slots(std::bind_front(is_lost, std::cref(context)));
   stripe.candidate.reset();
+  stripe.leaving_slots.reset();
   // A witness need not avoid the failure domains of the lost members.
   for (const std::uint32_t slot : lost_slots) stripe.members[slot] = survivor;
   while (layout.is_majority(lost_slots)) {

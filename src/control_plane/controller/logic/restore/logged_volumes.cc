@@ -3,6 +3,7 @@
 #include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/leases/leases.h"
 #include "control_plane/controller/logic/repair/absent_members.h"
+#include "control_plane/controller/logic/repair/conversion.h"
 
 namespace keel::controller {
 namespace {
@@ -38,6 +39,24 @@ std::vector<std::vector<wire::AbsentMember>> list_abandoned_members(const Volume
   return members;
 }
 
+std::vector<std::uint32_t> list_copy_counts(const VolumeRecord& volume) {
+  std::vector<std::uint32_t> copy_counts;
+  for (const StripeRecord& stripe : volume.stripes)
+    copy_counts.push_back(stripe.get_layout().get_copy_count());
+  return copy_counts;
+}
+
+// The verification finds the members, and ends the conversion if the stripes need none.
+void apply_copy_counts(const LoggedVolumeRecord& logged, VolumeRecord& volume) {
+  if (logged.target_copy_count) volume.pending_copy_count = logged.target_copy_count;
+  if (logged.stripe_copy_counts.size() != volume.stripes.size()) return;
+  for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
+    const QuorumLayout layout =
+        logged.stripe_copy_counts[index] == kCopyCountMax ? kThreeCopies : kTwoCopies;
+    if (volume.stripes[index].get_layout() != layout) reset_layout(volume.stripes[index], layout);
+  }
+}
+
 }  // namespace
 
 LoggedVolumeRecord make_logged_volume(const VolumeRecord& volume, Revision revision) {
@@ -57,7 +76,9 @@ LoggedVolumeRecord make_logged_volume(const VolumeRecord& volume, Revision revis
           .holder = std::string{volume.lease.get_attachment_holder()},
           .standby = get_standby_info(volume.lease),
           .revision = revision,
-          .abandoned_members = list_abandoned_members(volume)};
+          .abandoned_members = list_abandoned_members(volume),
+          .target_copy_count = volume.get_target_copy_count(),
+          .stripe_copy_counts = list_copy_counts(volume)};
 }
 
 void apply_logged_absences(const LoggedVolumeRecord& logged, VolumeRecord& volume) {
@@ -72,6 +93,7 @@ void apply_logged_volume(const LoggedVolumeRecord& logged, VolumeRecord& volume)
       std::max(volume.get_granted_allocation().size_bytes, logged.granted_allocation.size_bytes);
   volume.size_bytes = std::max(granted_bytes, logged.size_bytes);
   apply_logged_absences(logged, volume);
+  apply_copy_counts(logged, volume);
   if (!volume.is_predecessor()) apply_settings(logged, granted_bytes, volume);
   if (std::pair{logged.lease_epoch, logged.has_attachment_ended} >=
       std::pair{volume.lease.epoch, volume.lease.has_attachment_ended})

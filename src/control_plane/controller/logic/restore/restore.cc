@@ -22,6 +22,8 @@ void prepare_volume(VolumeRecord& volume, Revision backup_revision) {
   for (StripeRecord& stripe : volume.stripes) {
     stripe.candidate.reset();
     stripe.replaced_member.reset();
+    stripe.leaving_slots.reset();
+    stripe.needs_witness = false;
     for (Member& member : stripe.members) member.destination.reset();
     stripe.grant_revision = backup_revision;
   }

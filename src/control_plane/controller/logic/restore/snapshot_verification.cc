@@ -72,11 +72,12 @@ std::map<SnapshotId, std::vector<SnapshotStripe>> list_complete_snapshots(
 }
 
 // A minority of a stripe may be stale, so a snapshot that it lacks may still exist.
-bool may_be_on_missing_member(QuorumLayout layout, std::span<const Orphans> stripe_members,
+bool may_be_on_missing_member(const VolumeRecord& volume, std::span<const Orphans> stripe_members,
                               SnapshotId snapshot_id) {
-  return std::ranges::any_of(
-             stripe_members,
-             [&](const Orphans& members) { return members.size() < layout.get_copy_count(); }) &&
+  const auto has_majority = [](const Orphans& members, const StripeRecord& stripe) {
+    return members.size() >= stripe.get_layout().get_copy_count();
+  };
+  return !std::ranges::equal(stripe_members, volume.stripes, has_majority) &&
          std::ranges::none_of(stripe_members, [&](const Orphans& members) {
            return is_deleted(members, snapshot_id);
          });
@@ -113,7 +114,7 @@ Transaction plan_snapshot_correction(const ClusterState& state, const VolumeReco
   };
   for (const auto& [snapshot_id, snapshot] : state.get_snapshots(volume.volume_id)) {
     if (!volume.is_pending(snapshot_id) && !found.contains(snapshot_id) &&
-        may_be_on_missing_member(volume.get_layout(), stripe_members, snapshot_id))
+        may_be_on_missing_member(volume, stripe_members, snapshot_id))
       continue;
     if (volume.is_pending(snapshot_id) ||
         !std::ranges::equal(snapshot.stripes, found[snapshot_id], is_booked))

@@ -1,10 +1,12 @@
 #include "control_plane/controller/logic/restore/volume_verification.h"
 
 #include <deque>
+#include <ranges>
 #include <tuple>
 
 #include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/leases/leases.h"
+#include "control_plane/controller/logic/repair/conversion.h"
 #include "control_plane/controller/logic/restore/snapshot_verification.h"
 #include "data_plane/wire/view_id.h"
 
@@ -147,13 +149,39 @@ const OrphanRecord* choose_newest_member(const ClusterState& state, const Orphan
   });
 }
 
+// Returns whether `found` could be all five members of a stripe that was converted since its
+// record. An unknown holder could then have a quorum without any two. With four, it cannot.
+bool may_have_three_copies(const ClusterState& state, const Orphans& found) {
+  std::set<DomainId> domains;
+  std::size_t witness_count = 0;
+  for (const OrphanRecord* member : found) {
+    domains.insert(state.get_store(member->store_id).domain_id);
+    witness_count += member->entry.is_witness();
+  }
+  return domains.size() >= kThreeCopies.get_member_count() &&
+         witness_count >= kThreeCopies.get_witnesses().size() &&
+         found.size() - witness_count >= kCopyCountMax;
+}
+
+// Without a logged target, a conversion that has started continues to three copies.
+void verify_copy_count(VolumeRecord& volume) {
+  const auto [fewest, most] =
+      std::ranges::minmax(volume.stripes | std::views::transform([](const StripeRecord& stripe) {
+                            return stripe.get_layout().get_copy_count();
+                          }));
+  const std::uint32_t copy_count = volume.pending_copy_count.value_or(most);
+  volume.pending_copy_count = copy_count;
+  if (fewest == copy_count && most == copy_count) volume.pending_copy_count.reset();
+}
+
 // `found` may include candidates, and former members whose nodes missed their deletion.
 //
 // A takeover may use any majority, so more than that are chosen only if each majority has a member
 // with every acknowledged write, and only if no other could be the true one, with which an unknown
-// holder would still have a quorum.
+// holder would still have a quorum. That includes a holder that has left two of five members
+// behind, which `may_have_fewer_copies` allows for.
 Orphans choose_members(const ClusterState& state, QuorumLayout layout, Orphans found,
-                       const Orphans& doubtful) {
+                       const Orphans& doubtful, bool may_have_fewer_copies) {
   if (found.empty()) return {};
   for (const OrphanRecord* member : doubtful)
     if (has_diverged(found, member)) std::erase(found, member);
@@ -165,6 +193,11 @@ Orphans choose_members(const ClusterState& state, QuorumLayout layout, Orphans f
   const bool has_extra_replica = std::ranges::count_if(found, [](const OrphanRecord* member) {
                                    return !member->entry.is_witness();
                                  }) > layout.get_copy_count();
+  // A witness of a provisional view may never have become a member, but both replicas are.
+  const bool prefers_replica = layout == kTwoCopies && !has_extra_replica &&
+                               std::ranges::count_if(found, [](const OrphanRecord* member) {
+                                 return member->entry.is_witness();
+                               }) > 1;
   Orphans chosen{choose_newest_member(state, found)};
   const InventoryEntry& newest = chosen.front()->entry;
   const auto is_current = [&](const OrphanRecord* member) {
@@ -178,6 +211,7 @@ Orphans choose_members(const ClusterState& state, QuorumLayout layout, Orphans f
     const bool can_catch_up = has_delta_base || !newest.is_witness();
     return std::tuple{can_catch_up,
                       has_store(state, member),
+                      prefers_replica && !entry.is_witness() && !is_doubtful(member),
                       is_current(member),
                       !is_doubtful(member),
                       !is_doubtful(member) || entry.is_witness(),
@@ -193,6 +227,8 @@ Orphans choose_members(const ClusterState& state, QuorumLayout layout, Orphans f
     if (partners.empty()) return chosen;
     chosen.push_back(std::ranges::max(partners, {}, get_rank));
   }
+
+  if (may_have_fewer_copies) return chosen;
 
   // A write in only one tail may be acknowledged, if another disk was rolled back unnoticed.
   const std::size_t complete_count =
@@ -308,7 +344,8 @@ bool has_reported_quorums(const ClusterState& state, const VolumeRecord& restore
       view_id = std::max(view_id, get_accepted_view_id(member));
     const bool is_complete = view_id != ViewId{}
                                  ? std::ranges::count(found, view_id, get_accepted_view_id) >=
-                                       stripe.get_layout().get_copy_count()
+                                       std::max(stripe.get_layout().get_copy_count(),
+                                                restored.pending_copy_count.value_or(0))
                                  : list_claimed_members(found, stripe).size() +
                                            list_uncreated_members(state, stripe).size() ==
                                        stripe.members.size();
@@ -347,8 +384,14 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
     resolve_swap(found, stripe);
     if (has_latest_claim) found = list_claimed_members(std::move(found), stripe);
     const Orphans doubtful = list_possibly_discarded(found, stripe, membership_epoch);
-    stripe_members.push_back(
-        is_claimed ? found : choose_members(state, stripe.get_layout(), found, doubtful));
+    if (!has_latest_claim && stripe.get_layout() == kTwoCopies &&
+        may_have_three_copies(state, found))
+      reset_layout(stripe, kThreeCopies);
+    const bool may_have_fewer_copies = !has_latest_claim && stripe.get_layout() == kThreeCopies &&
+                                       volume.pending_copy_count == kCopyCountMin;
+    stripe_members.push_back(is_claimed ? found
+                                        : choose_members(state, stripe.get_layout(), found,
+                                                         doubtful, may_have_fewer_copies));
   }
   // Without a replica of each stripe, no snapshot can be listed or taken. Nodes keep those above
   // last_snapshot_id.
@@ -386,6 +429,7 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
   // An uncreated member has no key to delete.
   std::erase_if(transaction,
                 [](const Write& write) { return write.expected_revision == Revision{}; });
+  verify_copy_count(volume);
   volume.provenance = Provenance::kVerified;
   transaction.push_back(state.make_write(std::move(volume)));
   return transaction;

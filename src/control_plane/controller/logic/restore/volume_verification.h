@@ -4,15 +4,7 @@
 
 namespace keel::controller {
 
-// The store of members that a restore did not find. No node has it: a real store would create such
-// a member empty, and it would then answer for writes that it never had.
-inline constexpr StoreId kMissingStoreId{UINT64_MAX};
-
-inline Member make_missing_member(MemberId member_id) {
-  return {member_id, kMissingStoreId, /*is_lost=*/true};
-}
-
-// Returns whether the inventories have both members of each stripe's last pair, so that no other
+// Returns whether the inventories have all members of each stripe's last quorum, so that no other
 // store can have a later write.
 bool has_reported_quorums(const ClusterState& state, const VolumeRecord& restored);
 

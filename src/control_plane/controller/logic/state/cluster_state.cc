@@ -44,6 +44,7 @@ std::shared_ptr<const VolumeRecord> resolve_revisions(VolumeRecord volume, Revis
 bool is_unsettled(const VolumeRecord& volume) {
   return volume.lease.holder_kind == HolderKind::kRepair || volume.is_reader ||
          volume.is_snapshot_pending || volume.lease.needs_fencing() || volume.interim_allocation ||
+         volume.pending_copy_count ||
          std::any_of(volume.stripes.begin(), volume.stripes.end(), [](const StripeRecord& stripe) {
            return !stripe.is_clean || stripe.candidate || stripe.has_destination() ||
                   std::ranges::any_of(stripe.members, &Member::is_given_up);
@@ -331,6 +332,10 @@ Demand ClusterState::get_member_demand(const VolumeRecord& volume, const StripeR
     if (candidate != nullptr && (replica == nullptr || candidate->domain_id != replica->domain_id))
       demand.replica_domains.push_back(candidate->domain_id);
   }
+  if (stripe.is_adding_copy() && slot != kCandidateSlot) {
+    if (const StoreEntry* candidate = find_store(stripe.candidate->member.store_id))
+      demand.replica_domains.push_back(candidate->domain_id);
+  }
   return demand;
 }
 
@@ -603,9 +608,10 @@ void ClusterState::index_usage(const VolumeRecord& volume, bool is_added) {
   adjust_counter(volume_totals_.attached_count, !volume.lease.get_attachment_holder().empty(),
                  is_added);
   adjust_counter(volume_totals_.reserved_iops, volume.qos.reservation_iops, is_added);
+  const api::Allocation allocation = volume.get_quota_allocation();
   adjust_counter(usage.volume_count, 1, is_added);
-  adjust_counter(usage.size_bytes, volume.size_bytes, is_added);
-  adjust_counter(usage.reservation_iops, volume.qos.reservation_iops, is_added);
+  adjust_counter(usage.size_bytes, allocation.size_bytes, is_added);
+  adjust_counter(usage.reservation_iops, allocation.reservation_iops, is_added);
 }
 
 void ClusterState::index_lineage(const VolumeRecord& volume, bool is_added) {
@@ -709,7 +715,7 @@ void ClusterState::index_stripe(const VolumeRecord& volume, std::uint32_t stripe
   book_stripe(volume, stripe_index, is_added);
   family_index_.index_stripe(volume, stripe_index, is_added);
   host_index_.index_stripe(volume, stripe_index, is_added);
-  if (stripe.candidate && stripe.get_layout().is_replica(stripe.candidate->replaced_slot)) {
+  if (stripe.candidate && !stripe.get_layout().is_witness(stripe.candidate->replaced_slot)) {
     const Member& source = stripe.members[stripe.get_source_slot(stripe.candidate->replaced_slot)];
     adjust_counter(stores_[source.store_id].outgoing_rebuild_count, 1, is_added);
     adjust_counter(stores_[stripe.candidate->member.store_id].incoming_rebuild_count, 1, is_added);

@@ -37,6 +37,12 @@ struct Context {
     context.tenant = name;
     return context;
   }
+  // For a trial placement in a status, which must not use up the random numbers of the plans.
+  Context without_random_numbers() const {
+    Context context = *this;
+    context.generate_random = [] { return std::uint64_t{0}; };
+    return context;
+  }
   // Returns whether the request's token may reach `volume`, apart from its tenant.
   bool is_visible(const VolumeRecord& volume) const;
   // Requests must look up volumes with these, which treat those of other tenants and those that are

@@ -5,7 +5,7 @@ namespace keel::controller {
 void FamilyIndex::index_stripe(const VolumeRecord& volume, std::size_t stripe_index,
                                bool is_added) {
   if (!volume.origin || volume.is_reader) return;
-  for (const std::uint32_t slot : volume.get_layout().get_members()) {
+  for (const std::uint32_t slot : volume.stripes[stripe_index].get_layout().get_members()) {
     const FamilyKey key = make_family_key(volume, stripe_index, slot);
     const StoreId store_id = volume.stripes[stripe_index].get_future_store_id(slot);
     FamilyStores& stores = clone_stores_[key];
@@ -24,7 +24,8 @@ FamilyStores FamilyIndex::list_stores(const FamilyKey& key,
   if (entry == clone_stores_.end()) return {};
   FamilyStores stores = entry->second;
   if (first_ancestor == nullptr) return stores;
-  for (const std::uint32_t slot : first_ancestor->get_layout().get_members()) {
+  for (const std::uint32_t slot :
+       first_ancestor->stripes[key.stripe_index].get_layout().get_members()) {
     if (make_family_key(*first_ancestor, key.stripe_index, slot) == key)
       ++stores[first_ancestor->stripes[key.stripe_index].get_future_store_id(slot)];
   }

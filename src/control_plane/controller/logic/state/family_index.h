@@ -18,7 +18,8 @@ struct FamilyKey {
 
 inline FamilyKey make_family_key(const VolumeRecord& volume, std::size_t stripe_index,
                                  std::uint32_t slot) {
-  return {volume.get_family_id(), stripe_index, volume.get_layout().is_witness(slot)};
+  return {volume.get_family_id(), stripe_index,
+          volume.stripes[stripe_index].get_layout().is_witness(slot)};
 }
 
 // The member count of each store that has any. A member that is being replaced or moved counts only

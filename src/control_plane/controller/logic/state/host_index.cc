@@ -39,7 +39,7 @@ void HostIndex::index_stripe(const VolumeRecord& volume, std::size_t stripe_inde
   const std::string host_name{volume.get_placement_host()};
   if (host_name.empty()) return;
   HostStores& host = hosts_[host_name];
-  for (const std::uint32_t slot : volume.get_layout().get_members()) {
+  for (const std::uint32_t slot : volume.stripes[stripe_index].get_layout().get_members()) {
     const StoreId store_id = volume.stripes[stripe_index].get_future_store_id(slot);
     if (is_added) {
       host.add_member(store_id);

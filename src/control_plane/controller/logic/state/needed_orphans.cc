@@ -11,7 +11,7 @@ std::size_t count_needed_orphans(const ClusterState& state, StoreId store_id) {
     if (volume == nullptr || volume->provenance != Provenance::kVerified ||
         orphan.stripe_index >= volume->stripes.size() ||
         std::ranges::count(volume->stripes[orphan.stripe_index].members, false, &Member::is_lost) <
-            volume->get_layout().get_copy_count()) {
+            volume->stripes[orphan.stripe_index].get_layout().get_copy_count()) {
       ++count;
     }
   });

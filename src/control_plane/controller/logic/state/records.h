@@ -38,9 +38,18 @@ struct Member {
   bool operator==(const Member&) const = default;
 };
 
+// The store of members that a restore did not find, or that a conversion has yet to place. No node
+// has it: a real store would create such a member empty, and it would then answer for writes that
+// it never had.
+inline constexpr StoreId kMissingStoreId{UINT64_MAX};
+
+inline Member make_missing_member(MemberId member_id) {
+  return {member_id, kMissingStoreId, /*is_lost=*/true};
+}
+
 struct Candidate {
   Member member;
-  std::uint32_t replaced_slot = 0;
+  std::uint32_t replaced_slot = 0;  // kCandidateSlot if it is to become a third replica.
 
   bool operator==(const Candidate&) const = default;
 };
@@ -83,6 +92,8 @@ struct StripeRecord {
   bool needs_replica_renewal = false;
   // By slot: the store's first_generation when a holder last confirmed the member, or zero.
   std::array<std::uint64_t, kMemberCountMax> confirmed_generations{};
+  std::optional<SlotSet> leaving_slots{};  // See wire::StripeGrant. It excludes a candidate.
+  bool needs_witness = false;              // See wire::StripeReport.
 
   QuorumLayout get_layout() const {
     return members.size() == kThreeCopies.get_member_count() ? kThreeCopies : kTwoCopies;
@@ -127,9 +138,12 @@ struct StripeRecord {
                             });
   }
 
-  bool is_repairing() const { return candidate && !members[candidate->replaced_slot].destination; }
+  bool is_adding_copy() const { return is_replacing(kCandidateSlot); }
+  bool is_repairing() const {
+    return candidate && !is_adding_copy() && !members[candidate->replaced_slot].destination;
+  }
 
-  // Must follow every swap, and every change of `candidate`.
+  // Must follow every swap, and every change of `candidate` or leaving_slots.
   void raise_membership_version() {
     ++membership_version;
     initial_generations.reset();
@@ -143,8 +157,8 @@ inline StripeRecord make_stripe(QuorumLayout layout) {
           .excluded_slots = layout.get_witnesses()};
 }
 
-// Calls visitor(member, slot) for the members, then for any candidate with the slot that it
-// replaces.
+// Calls visitor(member, slot) for the members, then for any candidate with its
+// replaced_slot.
 void visit_members(auto& stripe, auto&& visitor) {
   for (std::uint32_t slot = 0; slot < stripe.members.size(); ++slot)
     visitor(stripe.members[slot], slot);
@@ -317,6 +331,8 @@ struct VolumeRecord {
   std::vector<std::string> host_names;  // See assignments.h.
   bool is_deleting = false;             // A deletion of several transactions has started.
   std::vector<api::Label> labels;       // Sorted by key.
+  // The stripes are being converted to this count, each by itself. See conversion.h.
+  std::optional<std::uint32_t> pending_copy_count;
 
   bool is_assigned_to(std::string_view host_name) const {
     return std::ranges::count(host_names, host_name) > 0;
@@ -325,7 +341,14 @@ struct VolumeRecord {
   std::string_view get_placement_host() const {
     return host_names.empty() ? std::string_view{} : host_names.back();
   }
-  QuorumLayout get_layout() const { return stripes.front().get_layout(); }
+  // Returns the copies that every stripe has.
+  std::uint32_t get_copy_count() const {
+    if (pending_copy_count) return kCopyCountMin;
+    return stripes.front().get_layout().get_copy_count();
+  }
+  std::uint32_t get_target_copy_count() const {
+    return pending_copy_count.value_or(get_copy_count());
+  }
   bool is_predecessor() const { return lineage && lineage->is_predecessor; }
   VolumeId get_lineage_id() const { return lineage ? lineage->lineage_id : volume_id; }
   bool is_pending(SnapshotId snapshot_id) const {
@@ -341,6 +364,12 @@ struct VolumeRecord {
   }
 
   api::Allocation get_booked_allocation() const { return {size_bytes, qos.reservation_iops}; }
+  // A quota is stated for two copies, so three count one and a half times.
+  api::Allocation get_quota_allocation() const {
+    const std::uint32_t copy_count = get_target_copy_count();
+    return {size_bytes * copy_count / kCopyCountMin,
+            qos.reservation_iops * copy_count / kCopyCountMin};
+  }
   api::Allocation get_granted_allocation() const {
     return interim_allocation.value_or(get_booked_allocation());
   }
@@ -546,6 +575,9 @@ struct LoggedVolumeRecord {
   bool is_reader = false;
   // Only the replay sets it. No claim then brings the volume back.
   std::optional<bool> is_deleted{};
+  // Both are absent in the logs of earlier releases.
+  std::optional<std::uint32_t> target_copy_count{};
+  std::vector<std::uint32_t> stripe_copy_counts{};
 
   bool operator==(const LoggedVolumeRecord&) const = default;
 };

@@ -77,15 +77,18 @@ void inherit_snapshot(const Context& context, const SnapshotRecord& snapshot, Vo
   clone.volume_key = parent.volume_key;
   // The clone's sequences must be higher than those in the snapshot.
   clone.lease.epoch = parent.lease.epoch;
-  clone.stripes.assign(parent.stripes.size(), make_stripe(parent.get_layout()));
+  clone.stripes.resize(parent.stripes.size());
+  clone.pending_copy_count = clone.is_reader ? std::nullopt : parent.pending_copy_count;
   for (std::size_t index = 0; index < clone.stripes.size(); ++index) {
     const StripeRecord& parent_stripe = parent.stripes[index];
-    StripeRecord& stripe = clone.stripes[index];
+    StripeRecord& stripe = clone.stripes[index] = make_stripe(parent_stripe.get_layout());
     stripe.origin_sequence = snapshot.stripes[index].sequence;
     if (parent.origin) stripe.ancestors = list_ancestors(parent, parent_stripe);
-    for (const std::uint32_t slot : stripe.get_layout().get_members())
-      stripe.members[slot] = {context.generate_id<MemberId>(),
-                              parent_stripe.members[slot].store_id};
+    for (const std::uint32_t slot : stripe.get_layout().get_members()) {
+      const StoreId store_id = parent_stripe.members[slot].store_id;
+      stripe.members[slot] = {context.generate_id<MemberId>(), store_id,
+                              /*is_lost=*/store_id == kMissingStoreId};
+    }
     stripe.is_clean =
         parent_stripe.is_clean &&
         std::ranges::all_of(stripe.get_layout().get_replicas(), [&](std::uint32_t slot) {

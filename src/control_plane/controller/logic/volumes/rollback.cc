@@ -4,6 +4,7 @@
 
 #include "control_plane/controller/logic/placement/capacity.h"
 #include "control_plane/controller/logic/placement/placement.h"
+#include "control_plane/controller/logic/repair/conversion.h"
 #include "control_plane/controller/logic/repair/replacement.h"
 #include "control_plane/controller/logic/volumes/clones.h"
 #include "control_plane/controller/logic/volumes/snapshots.h"
@@ -110,6 +111,7 @@ Transaction plan_rollback(const Context& context, const api::RollbackRequest& re
   VolumeRecord successor =
       split_lineage(predecessor, context.generate_id<VolumeId>(), *request.request_id);
   inherit_snapshot(context, snapshot, successor);
+  set_target_copy_count(successor, volume.get_target_copy_count());
   check_pending_resize(context, volume, successor);
   successor.lineage->base_ranges = list_base_ranges(state, *successor.origin);
   // The predecessor's space counts also if it is deleted, because nodes free it only later.

@@ -66,7 +66,7 @@ void check_deletions_delivered(const Context& context, const VolumeRecord& volum
         std::ranges::count_if(volume.stripes[index].members, [&](const Member& member) {
           return context.is_down(context.state.get_store(member.store_id));
         });
-    if (down_count < volume.get_layout().get_copy_count()) continue;
+    if (down_count < volume.stripes[index].get_layout().get_copy_count()) continue;
     throw Error(
         StatusCode::kConflict,
         fmt::format("{} members of stripe {} of volume \"{}\" are down and may still store its "

@@ -28,14 +28,26 @@ const api::Tier& get_tier(const Policy& policy, const std::string& name) {
       fmt::format("tier \"{}\" does not exist; expected one of {}", name, fmt::join(names, ", ")));
 }
 
-void check_tier_copies(const VolumeRecord& volume, const api::Tier& tier) {
-  const std::uint32_t copy_count = volume.get_layout().get_copy_count();
-  if (tier.copy_count <= copy_count || tier.name == volume.tier.name) return;
-  throw Error(
-      StatusCode::kInvalidArgument,
-      fmt::format("tier \"{}\" has copy_count={}, but volume \"{}\" has copy_count={}, which "
-                  "cannot change; create a volume in that tier and copy the data to it",
-                  tier.name, tier.copy_count, volume.name, copy_count));
+std::uint32_t choose_copy_count(const Context& context,
+                                std::optional<std::uint32_t> requested_count, const api::Tier& tier,
+                                const VolumeRecord* previous) {
+  std::uint32_t copy_count = tier.copy_count;
+  if (previous != nullptr) {
+    const std::uint32_t previous_count = previous->get_target_copy_count();
+    const bool is_overridden = previous_count != previous->tier.copy_count;
+    if (tier.name == previous->tier.name) {
+      copy_count = previous_count;
+    } else if (is_overridden) {
+      copy_count = std::max(copy_count, previous_count);
+    }
+  }
+  if (!requested_count || requested_count == copy_count) return copy_count;
+  validate_range("copy_count", *requested_count, kCopyCountMin, kCopyCountMax);
+  if (requested_count == tier.copy_count || context.may_override_rates) return *requested_count;
+  throw Error(StatusCode::kPermissionDenied,
+              fmt::format("only an administrator overrides copy_count={} of tier \"{}\"; choose "
+                          "another tier instead",
+                          tier.copy_count, tier.name));
 }
 
 void validate_size(std::uint64_t size_bytes) {

@@ -9,8 +9,12 @@ namespace keel::controller {
 
 void validate_range(std::string_view parameter, std::uint64_t value, std::uint64_t minimum,
                     std::uint64_t maximum);
-// Throws Error with kInvalidArgument if `tier` promises more copies than `volume` has.
-void check_tier_copies(const VolumeRecord& volume, const api::Tier& tier);
+// Returns the copies of a volume in `tier`. `previous` is the same volume before an update, or a
+// clone's parent. Its count stays within one tier, and a third copy that overrides its tier stays
+// in any. Throws Error with kPermissionDenied if the caller may not override the tier's count.
+std::uint32_t choose_copy_count(const Context& context,
+                                std::optional<std::uint32_t> requested_count, const api::Tier& tier,
+                                const VolumeRecord* previous = nullptr);
 
 void validate_size(std::uint64_t size_bytes);
 void validate_qos(const qos::Settings& qos);

@@ -5,6 +5,7 @@
 
 #include "control_plane/controller/logic/access/tenants.h"
 #include "control_plane/controller/logic/placement/placement.h"
+#include "control_plane/controller/logic/repair/conversion.h"
 #include "control_plane/controller/logic/repair/replacement.h"
 #include "control_plane/controller/logic/volumes/clones.h"
 #include "control_plane/controller/logic/volumes/labels.h"
@@ -58,15 +59,22 @@ void apply_request(const Context& context, const UpdateVolumeRequest& request,
     volume.size_bytes = *request.size_bytes;
   }
   update_labels(volume.labels, request.labels, request.removed_label_keys);
-  if (request.tier) {
-    const api::Tier& tier = get_tier(context.policy, *request.tier);
-    check_tier_copies(volume, tier);
-    volume.tier = tier;
-  }
+  const api::Tier tier = request.tier ? get_tier(context.policy, *request.tier) : volume.tier;
+  set_target_copy_count(volume, choose_copy_count(context, request.copy_count, tier, &volume));
+  volume.tier = tier;
   const api::RateOverrides previous_overrides = volume.overrides;
   update_overrides(request, volume.overrides);
   if (volume.overrides != previous_overrides) check_override_permission(context);
   volume.qos = apply_overrides(volume.tier.qos, volume.overrides);
+}
+
+void check_quota_increase(const ClusterState& state, const VolumeRecord& previous,
+                          const VolumeRecord& volume) {
+  const Allocation needed = volume.get_quota_allocation();
+  const Allocation kept = get_minimum(previous.get_quota_allocation(), needed);
+  check_quota(state, volume.tenant,
+              {.size_bytes = needed.size_bytes - kept.size_bytes,
+               .reservation_iops = needed.reservation_iops - kept.reservation_iops});
 }
 
 void admit_increase(const Context& context, const VolumeRecord& previous, VolumeRecord& volume) {
@@ -77,19 +85,30 @@ void admit_increase(const Context& context, const VolumeRecord& previous, Volume
                     "cancel it by returning to size_bytes={} and reservation_iops={}",
                     volume.name, interim->size_bytes, interim->reservation_iops));
   }
-  const Allocation kept =
-      get_minimum(previous.get_booked_allocation(), volume.get_booked_allocation());
-  check_quota(context.state, volume.tenant,
-              {.size_bytes = volume.size_bytes - kept.size_bytes,
-               .reservation_iops = volume.qos.reservation_iops - kept.reservation_iops});
+  check_quota_increase(context.state, previous, volume);
   cancel_moves(context, volume);
   Placer(context).refit_volume(previous, volume);
 }
 
-// A volume may have more attached snapshots than fit one transaction.
-Transaction plan_reader_updates(const ClusterState& state, const VolumeRecord& volume) {
+void admit_conversion(const Context& context, const VolumeRecord& previous,
+                      const VolumeRecord& volume) {
+  check_quota_increase(context.state, previous, volume);
+  Placer placer(context);
+  placer.rebook_volume(previous, volume);
+  placer.admit_third_copies(volume);
+}
+
+// Passes the volume's settings on to the records that keep its snapshots, and to its attached
+// snapshots. There may be more than fit one transaction.
+Transaction plan_dependent_updates(const ClusterState& state, const VolumeRecord& volume) {
   Transaction transaction;
   for (const VolumeRecord* owner : state.list_lineage(volume)) {
+    if (owner->get_target_copy_count() != volume.get_target_copy_count()) {
+      VolumeRecord predecessor = *owner;
+      set_target_copy_count(predecessor, volume.get_target_copy_count());
+      transaction.push_back(state.make_write(std::move(predecessor)));
+      if (transaction.size() == kTransactionVolumeCountMax) return transaction;
+    }
     for (const VolumeId clone_id : state.get_clone_ids(owner->volume_id)) {
       const VolumeRecord& current = *state.find_volume(clone_id);
       if (!current.is_reader) continue;
@@ -121,7 +140,7 @@ Transaction plan_update(const Context& context, const UpdateVolumeRequest& reque
   const VolumeRecord& previous = select_updated_volume(context, request);
   check_writable(previous);
   if (absl::c_linear_search(previous.update_request_ids, *request.request_id))
-    return plan_reader_updates(state, previous);
+    return plan_dependent_updates(state, previous);
 
   VolumeRecord volume = previous;
   append_request_id(volume.update_request_ids, *request.request_id);
@@ -135,6 +154,8 @@ Transaction plan_update(const Context& context, const UpdateVolumeRequest& reque
     if (interim == booked) cancel_moves(context, volume);
     volume.set_granted_allocation(is_increase && !volume.has_destination() ? booked : interim);
   }
+  if (volume.get_target_copy_count() > previous.get_target_copy_count())
+    admit_conversion(context, previous, volume);
   volume.reissue_grants();
   Transaction transaction = request.new_name && request.new_name != volume.name
                                 ? plan_rename(context, volume, *request.new_name)

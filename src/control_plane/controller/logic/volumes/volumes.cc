@@ -9,6 +9,7 @@
 #include "control_plane/controller/logic/access/volume_keys.h"
 #include "control_plane/controller/logic/monitoring/status.h"
 #include "control_plane/controller/logic/placement/placement.h"
+#include "control_plane/controller/logic/repair/conversion.h"
 #include "control_plane/controller/logic/volumes/clones.h"
 #include "control_plane/controller/logic/volumes/labels.h"
 #include "control_plane/controller/logic/volumes/snapshots.h"
@@ -37,19 +38,6 @@ std::uint32_t choose_stripe_count(const ClusterState& state, const VolumeRecord&
        divide_rounding_up(volume.size_bytes, kChunkBytes), kStripeCountMax});
 }
 
-QuorumLayout choose_layout(const Context& context, const api::CreateVolumeRequest& request,
-                           const api::Tier& tier) {
-  const std::uint32_t copy_count = request.copy_count.value_or(tier.copy_count);
-  validate_range("copy_count", copy_count, kCopyCountMin, kCopyCountMax);
-  if (copy_count != tier.copy_count && !context.may_override_rates) {
-    throw Error(StatusCode::kPermissionDenied,
-                fmt::format("only an administrator overrides copy_count={} of tier \"{}\"; choose "
-                            "another tier instead",
-                            tier.copy_count, tier.name));
-  }
-  return QuorumLayout{copy_count};
-}
-
 // Returns the validated record of a new volume, without its members.
 VolumeRecord build_empty_volume(const Context& context, const api::CreateVolumeRequest& request) {
   validate_size(request.size_bytes);
@@ -72,7 +60,8 @@ VolumeRecord build_empty_volume(const Context& context, const api::CreateVolumeR
   const std::uint32_t stripe_count =
       request.stripe_count.value_or(choose_stripe_count(context.state, volume));
   validate_range("stripe_count", stripe_count, 1, kStripeCountMax);
-  volume.stripes.assign(stripe_count, make_stripe(choose_layout(context, request, volume.tier)));
+  const QuorumLayout layout{choose_copy_count(context, request.copy_count, volume.tier)};
+  volume.stripes.assign(stripe_count, make_stripe(layout));
   return volume;
 }
 
@@ -87,12 +76,8 @@ VolumeRecord build_clone(const Context& context, api::CreateVolumeRequest reques
     throw Error(StatusCode::kInvalidArgument,
                 "a clone has its parent's stripes; omit stripe_count");
   }
-  if (const std::uint32_t copy_count = parent.get_layout().get_copy_count();
-      std::exchange(request.copy_count, std::nullopt).value_or(copy_count) != copy_count) {
-    throw Error(StatusCode::kInvalidArgument,
-                fmt::format("a clone has its parent's copy_count={}; omit copy_count", copy_count));
-  }
-  if (request.tier) check_tier_copies(parent, get_tier(context.policy, *request.tier));
+  const std::optional<std::uint32_t> requested_copy_count =
+      std::exchange(request.copy_count, std::nullopt);
   if (!request.tier && context.may_override_rates) {
     const auto inherit_override = [](auto& value, const auto& parent_value) {
       if (!value) value = parent_value;
@@ -107,6 +92,8 @@ VolumeRecord build_clone(const Context& context, api::CreateVolumeRequest reques
   VolumeRecord clone = build_empty_volume(context, request);
   check_replicated(context.state, snapshot);
   inherit_snapshot(context, snapshot, clone);
+  set_target_copy_count(clone, choose_copy_count(context, requested_copy_count, clone.tier,
+                                                 &context.state.get_current_volume(parent)));
   return clone;
 }
 
@@ -155,14 +142,16 @@ VolumeRecord admit_volume(const Context& context, const api::CreateVolumeRequest
                           std::size_t planned_count) {
   VolumeRecord volume =
       request.origin ? build_clone(context, request) : build_empty_volume(context, request);
-  increase = {increase.volume_count + 1, increase.size_bytes + volume.size_bytes,
-              increase.reservation_iops + volume.qos.reservation_iops};
+  const api::Allocation allocation = volume.get_quota_allocation();
+  increase = {increase.volume_count + 1, increase.size_bytes + allocation.size_bytes,
+              increase.reservation_iops + allocation.reservation_iops};
   check_quota(context.state, volume.tenant, increase);
   if (context.state.get_volume_totals().volume_count + planned_count >= kVolumeCountMax) {
     throw Error(StatusCode::kInsufficientCapacity,
                 fmt::format("the cluster has its maximum of {} volumes", kVolumeCountMax));
   }
   volume.origin ? get_placer().place_clone(volume) : get_placer().place_volume(volume);
+  if (volume.pending_copy_count == kCopyCountMax) get_placer().admit_third_copies(volume);
   return volume;
 }
 
