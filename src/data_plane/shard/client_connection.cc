@@ -125,7 +125,7 @@ Result ClientConnection::assign_member(const Handshake& handshake) {
   const wire::OpenRequest& request = handshake.request;
   const wire::Capability& capability = handshake.capability;
   if (capability.stripe_index >= capability.stripe_count ||
-      capability.replaced_slot >= capability.get_layout().get_member_count() ||
+      capability.replaced_slot >= kSlotCount ||
       capability.volume_block_count > kStripeBlockCountMax) {
     return Result::kInvalid;
   }
