@@ -28,6 +28,9 @@ class Plugin(CsiClient):
     def __init__(self, kind, config_path, socket_path, start_process, tenant):
         super().__init__(socket_path)
         environment = {**os.environ, "KEEL_CONFIG": str(config_path), "KEEL_TENANT": tenant}
+        # gRPC is not instrumented, so ThreadSanitizer sees its calls of libc but not its locks.
+        environment["TSAN_OPTIONS"] = (
+            f"{os.environ.get('TSAN_OPTIONS', '')} ignore_interceptors_accesses=1")
         self.start_process = lambda: start_process(
             KEEL_BINARY.with_name("keel-csi"), kind, "--socket", socket_path, env=environment)
         self.start_plugin()
