@@ -279,6 +279,13 @@ def run_aggressor_agent(keel: Path, directory: Path, cpu_plan: CpuPlan) -> Itera
         yield control_socket
 
 
+def write_client_config(directory: Path, file_name: str, agent_socket: Path) -> None:
+    """Copies the cluster's client.toml for the host of another agent."""
+    client_config = tomllib.loads((directory / "client.toml").read_text())
+    (directory / file_name).write_text(
+        format_toml(client_config | {"agent_socket": str(agent_socket)}))
+
+
 def run_bench(arguments: argparse.Namespace, directory: Path, cpu_plan: CpuPlan, scenario: Path,
               options: Sequence[str | Path] = ()) -> Json:
     """Returns the report of `keel bench`, and exits if that fails."""

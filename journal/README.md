@@ -98,6 +98,7 @@ of its time; the [manual](../README.md#documentation) describes the present.
 - [Snapshots and clones in the data plane](snapshots.md)
 - [Snapshots in the control plane](snapshot-control.md)
 - [Rolling a volume back to a snapshot](rollback.md)
+- [Group snapshots](group-snapshots.md)
 - [Keeping clones thin when they move](clone-sharing.md)
 
 ## Control plane

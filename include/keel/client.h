@@ -129,6 +129,10 @@ class IoContext {
   void detach_all(std::span<Volume> volumes,
                   std::chrono::milliseconds timeout = Volume::kDetachTimeout);
 
+  // Like Volume::create_snapshot, for up to 32 volumes at one instant. Other contexts and hosts may
+  // hold some of them. It also throws kConflict if a holder is replaced or stalls meanwhile.
+  void create_snapshot_group(const std::string& name, std::span<const std::string> volume_names);
+
   // Sends submitted requests and runs the completions that are ready. Never blocks. Returns whether
   // there was any work. Neither this nor wait() may be called from Request::on_completion.
   bool poll();

@@ -126,6 +126,10 @@ keel_code keel_detach(keel_volume* volume, keel_error* error);
 /* Takes a snapshot that has every write which completed before the call. It blocks the caller and
  * keeps polling the context. keel_attach opens the snapshot read-only as "VOLUME@NAME". */
 keel_code keel_create_snapshot(keel_volume* volume, const char* name, keel_error* error);
+/* The same for up to 32 volumes at one instant. Other contexts and hosts may hold some of them. */
+keel_code keel_create_snapshot_group(keel_context* context, const char* name,
+                                     const char* const* volume_names, size_t volume_count,
+                                     keel_error* error);
 
 keel_volume_info keel_get_volume_info(const keel_volume* volume);
 keel_volume_statistics keel_get_volume_statistics(const keel_volume* volume);

@@ -17,15 +17,18 @@ CONTROLLER_INDEXES = range(3)
 COMMON_ROUTES = {"get /v1/tiers", "get /v1/token", "get /v1/routes", "get /v1/openapi"}
 TENANT_AND_HOST_ROUTES = {"get /v1/volumes", "get /v1/volume", "get /v1/volume/activity",
                           "get /v1/snapshots", "get /v1/snapshot", "post /v1/snapshots",
-                          "get /v1/activity"}
+                          "get /v1/snapshot-groups", "get /v1/snapshot-group",
+                          "post /v1/snapshot-groups", "get /v1/activity"}
 LEASE_ROUTES = {"post /v1/leases/attach", "post /v1/leases/report", "get /v1/leases/digest",
-                "post /v1/leases/detach", "get /v1/leases/watch"}
+                "post /v1/leases/detach", "get /v1/leases/watch", "post /v1/leases/barrier"}
 NODE_ROUTES = {"post /v1/nodes/heartbeat", "post /v1/nodes/usage"}
 HOST_ROUTES = TENANT_AND_HOST_ROUTES | LEASE_ROUTES | {"get /v1/status", "get /v1/nodes"}
 TENANT_ROUTES = TENANT_AND_HOST_ROUTES | {
     "post /v1/volumes", "post /v1/volume/update", "delete /v1/volume", "delete /v1/snapshot",
     "post /v1/volume/rollback", "post /v1/volumes/preview", "get /v1/tenant",
-    "get /v1/usage/volumes", "get /v1/usage/tenants", "get /v1/tenant/snapshots"}
+    "get /v1/usage/volumes", "get /v1/usage/tenants", "get /v1/tenant/snapshots",
+    "delete /v1/snapshot-group", "post /v1/snapshot-group/clone",
+    "post /v1/snapshot-group/rollback"}
 
 
 @pytest.fixture(scope="module")

@@ -117,6 +117,21 @@ def call_snapshot_operations(call):
     call("release_host", {"name": "silent"})
 
 
+def call_snapshot_group_operations(call):
+    volume_ids = [call("create_volume", {"name": name, "size_bytes": MIB})["volume_id"]
+                  for name in ("data", "wal")]
+    request = {"name": "group", "volume_ids": volume_ids, "request_id": "group"}
+    wait_until(lambda: not call("create_snapshot_group", request)["is_pending"], "it is taken")
+    group, = call("list_snapshot_groups", name="group")["groups"]
+    selector = {"group_id": group["group_id"]}
+    assert call("get_snapshot_group", **selector) == group
+    call("clone_snapshot_group", selector | {"names": ["data-clone", "wal-clone"]})
+    call("roll_back_snapshot_group", selector | {"volume_ids": volume_ids})
+    call("delete_snapshot_group", **selector)
+    arrival = selector | {"volume_id": volume_ids[0], "lease_epoch": 1, "stage": "marked"}
+    call("wait_at_barriers", {"arrivals": [arrival], "wait_us": 0})
+
+
 def call_node_operations(call):
     call("send_heartbeat", {"node_name": "empty", "failure_domain": "", "instance_id": 1,
                             "heartbeat_number": 1, "stores": [], "offline_shards": [],

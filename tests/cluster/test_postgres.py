@@ -19,16 +19,24 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0 or not Path("/dev/fuse").exist
                                 reason="nbdfuse, losetup and mount need root and /dev/fuse")
 
 
-def test_database_and_its_clone_recover_after_an_import_and_a_node_kill():
+def run_benchmark(name, *flags):
     # The user postgres cannot enter tmp_path. The directory also holds the benchmarks' lock.
     with tempfile.TemporaryDirectory() as directory:
         os.chmod(directory, 0o755)
         # With so few CPUs, no thread is pinned.
         cpus = ",".join(map(str, sorted(os.sched_getaffinity(0))[:8]))
-        result = run_command(
-            BENCH_DIRECTORY / "postgres", f"--keel={KEEL_BINARY}", f"--cpus={cpus}", "--json",
-            "--seconds=2", "--scale=1", "--rate=50", env={**os.environ, "TMPDIR": directory})
-    figures = json.loads(result.stdout)
+        result = run_command(BENCH_DIRECTORY / name, f"--keel={KEEL_BINARY}", f"--cpus={cpus}",
+                             "--json", *flags, env={**os.environ, "TMPDIR": directory})
+    return json.loads(result.stdout)
+
+
+def test_database_on_two_volumes_recovers_from_a_group_snapshot():
+    result = run_benchmark("postgres-groups", "--groups=1", "--controls=0", "--rate=50")
+    assert result["figures"][0]["value"] == 1
+
+
+def test_database_and_its_clone_recover_after_an_import_and_a_node_kill():
+    figures = run_benchmark("postgres", "--seconds=2", "--scale=1", "--rate=50")
     assert figures["import"]["mib_per_second"] > 0
     assert figures["recovered"]["transactions"] > figures["clone"]["transactions"] > 0
 

@@ -27,6 +27,8 @@ class Promise(enum.Enum):
                  "write_count", "read_count", "no_space_count")
     SNAPSHOTS = ("A snapshot is its volume's state at one instant of its creation",
                  "snapshot_count")
+    GROUPS = ("A snapshot group is whole or absent, and its volumes' state at one instant",
+              "group_check_count")
     COPIES = ("A snapshot never changes, and a clone only by its own writes", "copy_check_count")
     FAILOVER = ("Every stripe serves I/O while one node is away", "failover_check_count")
     CONFINED_DAMAGE = ("P1: a corrupt data block or map page is repaired, and costs no store",

@@ -22,6 +22,7 @@ from pathlib import Path
 
 from directed_episodes import DIRECTED_EPISODES, scrub_damaged_node
 from fault_cluster import FaultCluster
+from group_workload import GroupWorkload
 from harness import CRASH_PATTERN
 from nemesis import Nemesis, log_event
 from network import Network
@@ -142,6 +143,9 @@ def run_faults(options):
                   network=options.network)
     volumes = start_volumes(cluster, options)
     workloads = [SnapshotWorkload(cluster, volume, options.seed) for volume in volumes]
+    groups = GroupWorkload(cluster, options.directory / "groups.history", options.seed,
+                           options.copies)
+    workloads.append(groups)
     nemesis = Nemesis(cluster, volumes, workloads, options.seed, options.repair_delay,
                       options.failed_node_count)
     violations = []
@@ -170,6 +174,7 @@ def run_faults(options):
         cluster.run_dev("down", "--delete")
     return {"violations": violations, "fault_count": nemesis.fault_counts.total(), **statistics,
             "copy_check_count": sum(workload.check_count for workload in workloads),
+            "group_check_count": groups.check_count,
             **nemesis.counts, "faults": dict(nemesis.fault_counts.most_common()),
             "snapshot_operations": sum((workload.operation_counts for workload in workloads),
                                        collections.Counter())}

@@ -107,15 +107,17 @@ class ControlClient::Transport {
  public:
   explicit Transport(ControlClientOptions options)
       : retry_timeout_(options.retry_timeout),
-        tenant_(std::move(options.tenant)),
-        shared_(new SharedState{HttpClient{{std::move(options.controller_urls),
-                                            std::move(options.token),
-                                            std::move(options.ca_file),
-                                            options.attempt_timeout,
-                                            {{kCallerHeader, std::move(options.caller)}},
-                                            /*probes_servers=*/true}}}) {}
+        tenant_(options.tenant),
+        shared_(new SharedState{options, HttpClient{{std::move(options.controller_urls),
+                                                     std::move(options.token),
+                                                     std::move(options.ca_file),
+                                                     options.attempt_timeout,
+                                                     {{kCallerHeader, std::move(options.caller)}},
+                                                     /*probes_servers=*/true}}}) {}
   Transport(const Transport& other, std::string tenant)
       : retry_timeout_(other.retry_timeout_), tenant_(std::move(tenant)), shared_(other.shared_) {}
+
+  const ControlClientOptions& get_options() const { return shared_->options; }
 
   std::string send_once(const HttpRequest& request) {
     HttpResponse response = shared_->http.send_request(request);
@@ -220,6 +222,7 @@ class ControlClient::Transport {
 
  private:
   struct SharedState {
+    const ControlClientOptions options;
     HttpClient http;
     std::once_flag cancel_once;
     absl::Notification cancellation;
@@ -422,6 +425,76 @@ VolumeInfo ControlClient::roll_back_volume(const SnapshotName& name) {
   return transport_->post_json<VolumeInfo>(
       kRollbackPath, RollbackRequest{get_volume(name.volume_name).volume_id, snapshot.volume_id,
                                      snapshot.snapshot_id, generate_request_id()});
+}
+
+SnapshotGroupInfo ControlClient::create_snapshot_group(CreateSnapshotGroupRequest request) {
+  validate_group_request(request);
+  if (!request.request_id) request.request_id = generate_request_id();
+  auto group = transport_->post_json<SnapshotGroupInfo>(kSnapshotGroupsPath, request);
+  while (group.is_pending) {
+    // A rename of a volume must not end the wait.
+    request.volume_names.clear();
+    request.volume_ids = group.volume_ids;
+    try {
+      group = transport_->post_json<SnapshotGroupInfo>(kSnapshotGroupsPath, request);
+    } catch (const Error& error) {
+      if (group.awaited_volume_names.empty()) throw;
+      throw Error(error.get_code(), fmt::format("{} (it last waited for \"{}\")", error.what(),
+                                                fmt::join(group.awaited_volume_names, "\", \"")));
+    }
+  }
+  return group;
+}
+
+SnapshotGroupInfo ControlClient::get_snapshot_group(SnapshotGroupId group_id) {
+  return transport_->get_json<SnapshotGroupInfo>(kSnapshotGroupPath,
+                                                 {{"group_id", format_group_id(group_id)}});
+}
+
+std::vector<SnapshotGroupInfo> ControlClient::list_snapshot_groups(
+    const SnapshotGroupFilter& filter) {
+  std::vector<SnapshotGroupInfo> groups;
+  for (std::optional<std::string> start_after = ""; start_after;) {
+    std::multimap<std::string, std::string> query{{"start_after", *start_after}};
+    if (filter.name) query.emplace("name", *filter.name);
+    if (filter.volume_name) query.emplace("volume_name", *filter.volume_name);
+    auto page = transport_->get_json<SnapshotGroupPage>(kSnapshotGroupsPath, std::move(query));
+    std::ranges::move(page.groups, std::back_inserter(groups));
+    start_after = std::move(page.next_start_after);
+  }
+  return groups;
+}
+
+void ControlClient::delete_snapshot_group(SnapshotGroupId group_id) {
+  transport_->send_with_retries(
+      {"DELETE", kSnapshotGroupPath, "", {{"group_id", format_group_id(group_id)}}});
+}
+
+std::vector<VolumeInfo> ControlClient::clone_snapshot_group(CloneSnapshotGroupRequest request) {
+  for (const std::string& name : request.names) validate_name("volume name", name);
+  if (!request.request_id) request.request_id = generate_request_id();
+  return transport_->post_json<std::vector<VolumeInfo>>(kGroupClonePath, request);
+}
+
+std::vector<VolumeInfo> ControlClient::roll_back_snapshot_group(const SnapshotGroupInfo& group) {
+  return transport_->post_json<std::vector<VolumeInfo>>(
+      kGroupRollbackPath,
+      GroupRollbackRequest{group.group_id, group.volume_ids, generate_request_id()});
+}
+
+std::vector<wire::BarrierPassage> ControlClient::wait_at_barriers(const BarrierRequest& request) {
+  return decode_json<std::vector<wire::BarrierPassage>>(
+      transport_->send_once({"POST", kBarrierPath, encode_json(request)}));
+}
+
+std::vector<std::unique_ptr<ControlClient>> ControlClient::split_by_controller() const {
+  std::vector<std::unique_ptr<ControlClient>> clients;
+  ControlClientOptions options = transport_->get_options();
+  for (const std::string& url : transport_->get_options().controller_urls) {
+    options.controller_urls = {url};
+    clients.push_back(std::make_unique<ControlClient>(options));
+  }
+  return clients;
 }
 
 wire::Lease ControlClient::attach_volume(AttachRequest request) {

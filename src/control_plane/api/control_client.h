@@ -15,7 +15,8 @@
 #include "control_plane/api/metering.h"
 #include "control_plane/api/recovery.h"
 #include "control_plane/api/salvage.h"
-#include "control_plane/api/snapshot.h"
+#include "control_plane/api/snapshot_barrier.h"
+#include "control_plane/api/snapshot_group.h"
 #include "control_plane/api/volume.h"
 #include "data_plane/qos/usage.h"
 #include "keel/status.h"
@@ -102,6 +103,19 @@ class ControlClient {
   void delete_snapshot(const SnapshotName& name);
   // Throws kConflict while the volume is attached, and kInsufficientCapacity if admission refuses.
   VolumeInfo roll_back_volume(const SnapshotName& name);
+
+  // Like create_snapshot. It also throws kConflict if a holder is replaced or stalls meanwhile.
+  SnapshotGroupInfo create_snapshot_group(CreateSnapshotGroupRequest request);
+  SnapshotGroupInfo get_snapshot_group(SnapshotGroupId group_id);
+  std::vector<SnapshotGroupInfo> list_snapshot_groups(const SnapshotGroupFilter& filter = {});
+  // These three change all members or none. A group that does not exist counts as deleted.
+  void delete_snapshot_group(SnapshotGroupId group_id);
+  std::vector<VolumeInfo> clone_snapshot_group(CloneSnapshotGroupRequest request);
+  std::vector<VolumeInfo> roll_back_snapshot_group(const SnapshotGroupInfo& group);
+  // Makes one attempt. Each controller knows only the arrivals that it has received itself.
+  std::vector<wire::BarrierPassage> wait_at_barriers(const BarrierRequest& request);
+  // Returns one client for each controller, with its own connections and its own cancel_calls.
+  std::vector<std::unique_ptr<ControlClient>> split_by_controller() const;
 
   // Throws kConflict if another holder has the lease, or an expected_* condition fails.
   wire::Lease attach_volume(AttachRequest request);

@@ -6,7 +6,8 @@
 #include "control_plane/api/metering.h"
 #include "control_plane/api/protocol.h"
 #include "control_plane/api/salvage.h"
-#include "control_plane/api/snapshot.h"
+#include "control_plane/api/snapshot_barrier.h"
+#include "control_plane/api/snapshot_group.h"
 
 namespace keel::api {
 
@@ -16,6 +17,7 @@ KEEL_JSON_ENUMERATORS(Bottleneck, "iops_cap", "bandwidth_cap", "client_queue", "
                       "shard_queue", "media", "failover", "stalled");
 KEEL_JSON_ENUMERATORS(Promise, "availability", "cap", "reservation", "latency");
 KEEL_JSON_ENUMERATORS(FaultCause, "network", "shard_queue", "media", "excluded", "unreachable");
+KEEL_JSON_ENUMERATORS(wire::BarrierStage, "draining", "drained", "marked", "released", "aborted");
 KEEL_JSON_ENUMERATORS(SlotRole, "replica", "witness", "candidate");
 
 KEEL_JSON_FIELDS(CreateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
@@ -48,7 +50,17 @@ KEEL_JSON_FIELDS(SalvageRequest, volume_id);
 KEEL_JSON_FIELDS(CreateSnapshotRequest, volume_name, name, request_id, volume_id);
 KEEL_JSON_FIELDS(RollbackRequest, volume_id, snapshot_volume_id, snapshot_id, request_id);
 KEEL_JSON_FIELDS(SnapshotInfo, volume_name, name, volume_id, snapshot_id, is_pending,
-                 creation_time_ms, size_bytes, allocated_bytes, booked_bytes, holder);
+                 creation_time_ms, size_bytes, allocated_bytes, booked_bytes, holder, group_id);
+KEEL_JSON_FIELDS(CreateSnapshotGroupRequest, name, volume_names, volume_ids, request_id);
+KEEL_JSON_FIELDS(SnapshotGroupInfo, group_id, name, is_pending, creation_time_ms, pause_us,
+                 snapshots, volume_ids, awaited_volume_names);
+KEEL_JSON_FIELDS(SnapshotGroupPage, groups, next_start_after);
+KEEL_JSON_FIELDS(CloneSnapshotGroupRequest, group_id, names, tier, host_name, request_id);
+KEEL_JSON_FIELDS(GroupRollbackRequest, group_id, volume_ids, request_id);
+KEEL_JSON_FIELDS(BarrierArrival, group_id, volume_id, lease_epoch, stage);
+KEEL_JSON_FIELDS(BarrierRequest, arrivals, wait_us);
+KEEL_JSON_FIELDS(wire::BarrierPassage, group_id, stage);
+KEEL_JSON_FIELDS(wire::BarrierProgress, barrier, stage, pause_us);
 KEEL_JSON_FIELDS(MemberRetention, member_id, retention);
 KEEL_JSON_FIELDS(SnapshotPage, snapshots, next_start_after);
 KEEL_JSON_FIELDS(wire::BaseSnapshot, snapshot_id, sequences, name);
@@ -77,7 +89,7 @@ KEEL_JSON_FIELDS(wire::StripeGrant, capability, signature, endpoints, membership
                  needs_inspection, volume_size_bytes, avoided_slot, p99_budget_us, last_snapshot_id,
                  is_snapshot_pending, member_progress, member_signatures, attach_epoch,
                  is_handover_requested, is_progress_complete, abandoned_members, first_generations,
-                 given_up_slots, standby, leaving_slots);
+                 given_up_slots, standby, leaving_slots, snapshot_barrier);
 KEEL_JSON_FIELDS(wire::Lease, volume_id, lease_epoch, size_bytes, volume_key, is_takeover, stripes,
                  holder, volume_name, tenant, base_snapshots, is_standby, lineage_id);
 KEEL_JSON_FIELDS(LeaseDigest, digest);
@@ -87,7 +99,7 @@ KEEL_JSON_FIELDS(wire::StripeReport, is_clean, is_available, lost_member_ids,
                  is_converting, needs_witness);
 KEEL_JSON_FIELDS(wire::Suspension, holder, is_standby, has_requests);
 KEEL_JSON_FIELDS(wire::LeaseReport, volume_id, lease_epoch, report_number, is_releasable, stripes,
-                 attach_epoch, is_exclusive, suspension, io_totals);
+                 attach_epoch, is_exclusive, suspension, io_totals, barrier_progress);
 KEEL_JSON_FIELDS(AttachRequest, volume_name, holder, is_forced, expected_lease_epoch,
                  expected_volume_id, request_id, protocol_version, is_standby,
                  has_predecessor_exited, attach_epoch_max, release);
@@ -147,6 +159,12 @@ inline constexpr bool kRejectsUnknownKeys<CreateVolumeRequest> = true;
 template <>
 inline constexpr bool kRejectsUnknownKeys<CreateSnapshotRequest> = true;
 template <>
+inline constexpr bool kRejectsUnknownKeys<CreateSnapshotGroupRequest> = true;
+template <>
+inline constexpr bool kRejectsUnknownKeys<CloneSnapshotGroupRequest> = true;
+template <>
+inline constexpr bool kRejectsUnknownKeys<GroupRollbackRequest> = true;
+template <>
 inline constexpr bool kRejectsUnknownKeys<RollbackRequest> = true;
 template <>
 inline constexpr bool kRejectsUnknownKeys<AssignmentRequest> = true;
@@ -205,6 +223,14 @@ KEEL_JSON_INSTANTIATE(RollbackRequest);
 KEEL_JSON_INSTANTIATE(SnapshotInfo);
 KEEL_JSON_INSTANTIATE(SnapshotPage);
 KEEL_JSON_INSTANTIATE(std::vector<SnapshotInfo>);
+KEEL_JSON_INSTANTIATE(CreateSnapshotGroupRequest);
+KEEL_JSON_INSTANTIATE(SnapshotGroupInfo);
+KEEL_JSON_INSTANTIATE(std::vector<SnapshotGroupInfo>);
+KEEL_JSON_INSTANTIATE(SnapshotGroupPage);
+KEEL_JSON_INSTANTIATE(CloneSnapshotGroupRequest);
+KEEL_JSON_INSTANTIATE(GroupRollbackRequest);
+KEEL_JSON_INSTANTIATE(BarrierRequest);
+KEEL_JSON_INSTANTIATE(std::vector<wire::BarrierPassage>);
 KEEL_JSON_INSTANTIATE(std::vector<LostStripe>);
 KEEL_JSON_INSTANTIATE(SalvageRequest);
 KEEL_JSON_INSTANTIATE(LeaseEvents);

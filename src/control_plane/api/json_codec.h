@@ -20,6 +20,7 @@
 #include "control_plane/api/json.h"
 #include "control_plane/api/json_arena.h"
 #include "control_plane/api/json_schema.h"
+#include "data_plane/wire/snapshot_barrier.h"
 
 // Derives a struct's JSON encoder, decoder and schema from one list of its fields. Unlike
 // nlohmann's own macros, it checks integer ranges, supports optional fields, and names the field in
@@ -92,7 +93,7 @@ std::string_view read_string(const auto& json, const JsonPath& path) {
 // Values that use all 64 bits are strings, because many JSON readers round numbers above 2^53.
 template <typename T>
 concept Identifier = std::same_as<T, VolumeId> || std::same_as<T, StoreId> ||
-    std::same_as<T, MemberId> || std::same_as<T, Sequence>;
+    std::same_as<T, MemberId> || std::same_as<T, Sequence> || std::same_as<T, SnapshotGroupId>;
 template <typename T>
 concept NamedEnumeration = requires {
   JsonEnumerators<T>::kNames;

@@ -41,6 +41,7 @@ KEEL_JSON_FIELDS(StoreHeartbeat, store_id, generation, endpoint, capacity_iops,
                  has_failing_device, first_omitted_member_id);
 KEEL_JSON_FIELDS(StoreGeneration, store_id, generation);
 KEEL_JSON_FIELDS(wire::StandbyInfo, attach_epoch, is_source, holder);
+KEEL_JSON_FIELDS(wire::SnapshotBarrier, group_id, member_count);
 KEEL_JSON_FIELDS(wire::AbsentMember, member_id, lease_epoch, last_sequence);
 KEEL_JSON_FIELDS(wire::MemberProgress, member_id, accepted_view_id, last_sequence);
 KEEL_JSON_FIELDS(OfflineShard, shard_index, cause, endpoint, reason);

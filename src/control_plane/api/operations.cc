@@ -147,6 +147,47 @@ std::vector<Operation> list_snapshot_operations() {
   };
 }
 
+std::vector<Operation> list_snapshot_group_operations() {
+  constexpr QueryParameter kGroupId{"group_id", "16 hexadecimal digits", /*is_required=*/true};
+  return {
+      {"post", kSnapshotGroupsPath, "create_snapshot_group",
+       "Request snapshots of up to 32 volumes at one instant, and wait up to 1 s for them; repeat "
+       "the request while the group is pending",
+       describe_json<CreateSnapshotGroupRequest>, describe_json<SnapshotGroupInfo>},
+      {"get",
+       kSnapshotGroupsPath,
+       "list_snapshot_groups",
+       "List snapshot groups, by the name of their first volume and then the oldest first",
+       nullptr,
+       describe_json<SnapshotGroupPage>,
+       {{"name", "Only the groups with this name"},
+        {"volume_name", "Only the groups with a snapshot of this volume"},
+        kStartAfter}},
+      {"get",
+       kSnapshotGroupPath,
+       "get_snapshot_group",
+       "Show a snapshot group",
+       nullptr,
+       describe_json<SnapshotGroupInfo>,
+       {kGroupId}},
+      {"delete",
+       kSnapshotGroupPath,
+       "delete_snapshot_group",
+       "Delete all remaining snapshots of a group, or none",
+       nullptr,
+       nullptr,
+       {kGroupId}},
+      {"post", kGroupClonePath, "clone_snapshot_group", "Clone all snapshots of a group, or none",
+       describe_json<CloneSnapshotGroupRequest>, describe_json<std::vector<VolumeInfo>>},
+      {"post", kGroupRollbackPath, "roll_back_snapshot_group",
+       "Roll back all detached volumes of a group, or none", describe_json<GroupRollbackRequest>,
+       describe_json<std::vector<VolumeInfo>>},
+      {"post", kBarrierPath, "wait_at_barriers",
+       "Record holders' stages in group snapshots, and list the stages that all have reached",
+       describe_json<BarrierRequest>, describe_json<std::vector<wire::BarrierPassage>>},
+  };
+}
+
 std::vector<Operation> list_lease_operations() {
   return {
       {"post", kAttachPath, "attach_volume", "Acquire a volume's lease",
@@ -272,6 +313,7 @@ std::vector<Operation> list_operations() {
            list_volume_operations(),
            list_metering_operations(),
            list_snapshot_operations(),
+           list_snapshot_group_operations(),
            list_lease_operations(),
            list_access_operations(),
            list_node_operations(),

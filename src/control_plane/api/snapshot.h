@@ -8,6 +8,7 @@
 
 #include "common/base/ids.h"
 #include "common/base/time.h"
+#include "data_plane/wire/snapshot_barrier.h"
 
 namespace keel::api {
 
@@ -59,7 +60,8 @@ struct SnapshotInfo {
   // Upper bounds: its data, and the part that it does not share with the previous snapshot.
   std::uint64_t allocated_bytes = 0;
   std::uint64_t booked_bytes = 0;
-  std::optional<std::string> holder;  // Present while the snapshot is attached.
+  std::optional<std::string> holder;        // Present while the snapshot is attached.
+  std::optional<SnapshotGroupId> group_id;  // Present while it belongs to a group.
 };
 
 // All snapshots of consecutive volumes, in the order of a VolumePage.

@@ -16,6 +16,7 @@
 #include "control_plane/controller/routes/listing_api.h"
 #include "control_plane/controller/routes/restore_api.h"
 #include "control_plane/controller/routes/snapshot_api.h"
+#include "control_plane/controller/routes/snapshot_group_api.h"
 #include "control_plane/controller/server/http_server.h"
 #include "control_plane/controller/usage_writer.h"
 #include "control_plane/metrics/metrics_server.h"
@@ -45,6 +46,7 @@ struct ControllerDaemon::Components {
     std::ranges::move(listing_api.get_routes(), std::back_inserter(routes));
     std::ranges::move(access_api.get_routes(), std::back_inserter(routes));
     std::ranges::move(snapshot_api.get_routes(), std::back_inserter(routes));
+    std::ranges::move(snapshot_group_api.get_routes(), std::back_inserter(routes));
     return metrics.measure_routes(add_tombstones(
         database, add_description_routes(database, restore_api.add_routes(std::move(routes)))));
   }
@@ -54,6 +56,7 @@ struct ControllerDaemon::Components {
   Database database{config, std::bind_front(&SnapshotEvents::record_writes, &snapshot_events)};
   Api api{database, config.policy};
   SnapshotApi snapshot_api{database, snapshot_events};
+  SnapshotGroupApi snapshot_group_api{database, snapshot_events};
   Authenticator authenticator{database, config.tokens_file};
   AccessApi access_api{database, authenticator};
   ListingApi listing_api{database};
@@ -74,8 +77,11 @@ struct ControllerDaemon::Components {
        .token = authenticator.get_repair_token(),
        .ca_file = config.tls.ca_file}};
   const std::string name = config.name.empty() ? get_default_name(server.get_url()) : config.name;
-  metrics::MetricsServer metrics_server{
-      config.metrics_config, std::bind_front(&ControllerMetrics::collect_metrics, &metrics, name)};
+  metrics::MetricsServer metrics_server{config.metrics_config,
+                                        [this](metrics::MetricSet& metric_set) {
+                                          metrics.collect_metrics(name, metric_set);
+                                          snapshot_group_api.collect_metrics(metric_set);
+                                        }};
   HeartbeatLoop heartbeat_loop{database, audit_log, name};
   UsageWriter usage_writer{database, api.get_usage_queue()};
   LeaderLoop leader_loop{database, snapshot_events.get_leader_signal(), name,

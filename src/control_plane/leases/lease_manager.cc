@@ -5,6 +5,7 @@
 
 #include "common/base/assert.h"
 #include "common/reactor/reactor.h"
+#include "control_plane/leases/barrier_client.h"
 #include "control_plane/leases/lease_releaser.h"
 #include "control_plane/leases/lease_reporter.h"
 #include "control_plane/leases/lease_tracker.h"
@@ -15,7 +16,8 @@ using client::VolumeState;
 
 LeaseManager::LeaseManager(api::ControlClient& control_client)
     : reporter_(std::make_unique<LeaseReporter>(control_client)),
-      releaser_(std::make_unique<LeaseReleaser>(control_client)) {}
+      releaser_(std::make_unique<LeaseReleaser>(control_client)),
+      barrier_client_(std::make_unique<BarrierClient>(control_client)) {}
 
 LeaseManager::~LeaseManager() = default;
 
@@ -29,7 +31,7 @@ std::vector<Snapshot> list_base_snapshots(const wire::Lease& lease) {
 
 // The only part of a held volume that other threads refer to. It may outlive the volume and the
 // reactor, and then drops what it receives.
-class HeldVolume::Mailbox final : public LeaseListener {
+class HeldVolume::Mailbox final : public LeaseListener, public BarrierListener {
  public:
   Mailbox(reactor::Reactor& reactor, std::weak_ptr<Holder> holder, std::string holder_name)
       : reactor_(&reactor), holder_(std::move(holder)), holder_name_(std::move(holder_name)) {}
@@ -45,6 +47,7 @@ class HeldVolume::Mailbox final : public LeaseListener {
 
   const std::string& get_holder_name() const override { return holder_name_; }
   void on_lease_update(api::LeaseUpdate update) override;
+  void on_barrier_passage(const wire::BarrierPassage& passage) override;
 
   void add_activity(const VolumeActivity& activity, const IoTotals& io_totals) {
     const std::scoped_lock lock(mutex_);
@@ -90,6 +93,7 @@ class HeldVolume::Holder final : public client::VolumeObserver,
   void close() {
     volume_.reset();
     mailbox_->close();
+    update_arrival({});
     manager_.reporter_->remove_report(mailbox_);
   }
 
@@ -149,19 +153,33 @@ class HeldVolume::Holder final : public client::VolumeObserver,
 
   void handle_change() {
     is_change_posted_ = false;
+    update_arrival(volume_->get_report());
     if (is_stopped()) {
       manager_.reporter_->remove_report(mailbox_);
       if (is_detach_requested_ && !std::exchange(is_release_started_, true)) start_release();
     } else if (!may_report_ || may_report_()) {
       api::HolderReport report = tracker_.build_report(*volume_);
+      // At a barrier, a report would only compete with the passage.
       const SnapshotId snapshot_id =
-          std::max(snapshot_id_, report.report.get_complete_snapshot_id());
+          arrival_ ? snapshot_id_
+                   : std::max(snapshot_id_, report.report.get_complete_snapshot_id());
       const std::optional<wire::Suspension>& suspension = report.report.suspension;
       bool is_urgent = std::exchange(snapshot_id_, snapshot_id) != snapshot_id;
       is_urgent |= std::exchange(suspension_, suspension) != suspension && suspension;
       manager_.reporter_->set_report(mailbox_, std::move(report), is_urgent);
     }
     if (on_change_) on_change_();
+  }
+
+  void update_arrival(const wire::LeaseReport& report) {
+    const std::optional<api::BarrierArrival> arrival = find_barrier_arrival(report);
+    const std::optional<api::BarrierArrival> previous = std::exchange(arrival_, arrival);
+    if (arrival == previous) return;
+    BarrierClient& client = *manager_.barrier_client_;
+    if (previous && (!arrival || arrival->group_id != previous->group_id))
+      client.remove_arrival(mailbox_, previous->group_id);
+    if (arrival)
+      client.set_arrival(mailbox_, *arrival, report.barrier_progress->barrier.member_count);
   }
 
   void start_release() {
@@ -185,6 +203,7 @@ class HeldVolume::Holder final : public client::VolumeObserver,
   Revision grants_revision_{};
   SnapshotId snapshot_id_{};                    // The last one that a report had on every stripe.
   std::optional<wire::Suspension> suspension_;  // The suspension in the last report.
+  std::optional<api::BarrierArrival> arrival_;  // The one that the BarrierClient has.
   std::function<void()> on_change_;
   std::function<bool()> may_report_;
   DetachCallback on_detached_;
@@ -206,6 +225,10 @@ void HeldVolume::Mailbox::post_task(Task task) {
 
 void HeldVolume::Mailbox::on_lease_update(api::LeaseUpdate update) {
   post_task([update = std::move(update)](Holder& holder) { holder.apply_update(update); });
+}
+
+void HeldVolume::Mailbox::on_barrier_passage(const wire::BarrierPassage& passage) {
+  post_task([passage](Holder& holder) { holder.get_volume().pass_barrier(passage); });
 }
 
 HeldVolume::HeldVolume(LeaseManager& manager, reactor::Reactor& reactor, client::Engine& engine,

@@ -23,12 +23,13 @@ class Reactor;
 
 namespace keel::leases {
 
+class BarrierClient;
 class LeaseReleaser;
 class LeaseReporter;
 
 // Checks all leases of a process from its own thread, in batches: more than once a second, sooner
 // when a report changes, and with exponential backoff and full jitter while no controller answers.
-// It returns grants and fencing through Reactor::post. A reactor thread shares only constant-time
+// It returns grants and fencing through Reactor::post. A reactor thread shares only short
 // critical sections with it, and none on the I/O path.
 class LeaseManager {
  public:
@@ -42,6 +43,7 @@ class LeaseManager {
 
   std::unique_ptr<LeaseReporter> reporter_;
   std::unique_ptr<LeaseReleaser> releaser_;
+  std::unique_ptr<BarrierClient> barrier_client_;
 };
 
 std::vector<Snapshot> list_base_snapshots(const wire::Lease& lease);

@@ -3,9 +3,18 @@
 #include <utility>
 
 #include "control_plane/api/lease.h"
+#include "control_plane/api/snapshot_barrier.h"
 #include "data_plane/client/engine.h"
 
 namespace keel::leases {
+
+// Returns the arrival of the report's holder, if it waits at the barrier of a group snapshot.
+inline std::optional<api::BarrierArrival> find_barrier_arrival(const wire::LeaseReport& report) {
+  const std::optional<wire::BarrierProgress>& progress = report.barrier_progress;
+  if (!progress || !progress->is_waiting()) return std::nullopt;
+  return api::BarrierArrival{progress->barrier.group_id, report.volume_id, report.lease_epoch,
+                             progress->stage};
+}
 
 // Builds an attached volume's reports to the controller, and applies the answers to it. It performs
 // no I/O, so the simulator uses it too.

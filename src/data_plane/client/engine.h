@@ -103,6 +103,8 @@ class AttachedVolume {
   // stripes; outdated ones are ignored.
   virtual wire::LeaseReport get_report() const = 0;
   virtual void update_grants(std::span<const wire::StripeGrant> grants) = 0;
+  // Ignores a passage that the report's barrier_progress does not wait for.
+  virtual void pass_barrier(const wire::BarrierPassage& passage) = 0;
   virtual void fence() = 0;
   // The lease has ended, and requests wait for the next one.
   virtual void suspend() = 0;

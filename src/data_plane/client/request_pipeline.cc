@@ -180,6 +180,11 @@ void RequestPipeline::set_writes_blocked(bool are_writes_blocked) {
   if (are_writes_blocked) link_once(context_.woken_pipelines, *this);
 }
 
+void RequestPipeline::set_completions_withheld(bool are_completions_withheld) {
+  are_completions_withheld_ = are_completions_withheld;
+  if (!gated_.empty()) context_.timers.schedule(completion_timer_, kImmediately);
+}
+
 replication::Holder& RequestPipeline::get_first_holder(const Request& request) const {
   return holders_[request.offset_bytes / kChunkBytes % layout.stripe_count];
 }
@@ -559,7 +564,7 @@ void RequestPipeline::release_completions() {
   // The replies that passed the gate before a stall of the core are sent only after it.
   const Duration stall_time = context_.core.get_stall_time();
   completion_gate_.exclude_time(stall_time - std::exchange(excluded_stall_time_, stall_time), now);
-  while (!gated_.empty()) {
+  while (!gated_.empty() && !are_completions_withheld_) {
     const std::uint32_t byte_count = get_transfer_bytes(gated_.front().request);
     const TimePoint release_time = completion_gate_.get_release_time(1, byte_count);
     if (release_time > now) return context_.timers.schedule(completion_timer_, release_time);

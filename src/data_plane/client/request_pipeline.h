@@ -39,6 +39,8 @@ class RequestPipeline final : public qos::ScheduledRequest,
   void discard_bursts();
   // While writes wait for space indefinitely, other requests may overtake them.
   void set_writes_blocked(bool are_writes_blocked);
+  // While this is set, requests are carried out, but only fail_requests completes any.
+  void set_completions_withheld(bool are_completions_withheld);
 
   [[gnu::always_inline]] void prefetch() const {
     prefetch_hot_members(*this, overlaps_);
@@ -137,6 +139,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   std::uint16_t overhead_us_ = 0;  // See wire::FrameHeader::slack_us.
   bool is_scheduled_ = false;
   bool are_writes_blocked_ = false;
+  bool are_completions_withheld_ = false;
 
   IntrusiveList<Piece, Piece> active_pieces_;
   std::uint32_t active_block_count_ = 0;

@@ -66,17 +66,15 @@ void LeasedVolume::start_lease(const wire::Lease& lease) {
   }
   is_exclusive_ = false;
   if (!lease.is_takeover) set_exclusive();
-  last_snapshot_id_ = {};
+  snapshots_.start_lease(lease.stripes.front());
   update_grants(lease.stripes);
-  // A previous holder may have begun this snapshot, so its markers must precede every write.
-  if (snapshot_size_bytes_) queue_markers();
 }
 
 void LeasedVolume::stop_lease(bool is_standby) {
   for (Holder& holder : holders_) holder.stop();
   suspension_ = {holder_name_, is_standby};
   fencing_query_time_ = kNever;
-  snapshot_size_bytes_.reset();
+  snapshots_.cancel_snapshot();
   is_awaiting_takeover_ |= is_standby;
   if (is_standby) has_refused_request_ = false;
   if (is_awaiting_takeover_) handover_time_ = kNever;
@@ -115,11 +113,7 @@ Status LeasedVolume::submit(Request& request) {
     return {StatusCode::kBusy, kHandoverRetryDelay};
   }
   if (std::exchange(has_refused_request_, false)) on_stripe_change();
-  // A snapshot has the size at its request, so no write beyond that may precede its markers.
-  if (snapshot_size_bytes_ && request.offset_bytes + request.length_bytes > *snapshot_size_bytes_ &&
-      (request.operation == Operation::kWrite || request.operation == Operation::kTrim)) {
-    return {StatusCode::kBusy, kMarkerRetryDelay};
-  }
+  if (snapshots_.must_delay(request)) return {StatusCode::kBusy, kMarkerRetryDelay};
   return pipeline_.submit(request);
 }
 
@@ -153,7 +147,7 @@ void LeasedVolume::update_grants(std::span<const wire::StripeGrant> grants) {
       continue;
     }
     holders_[capability.stripe_index].update_grant(grant);
-    start_snapshot(grant);
+    if (!is_stopped()) snapshots_.update_grant(grant);
     if (grant.volume_size_bytes > granted_sizes_bytes_[capability.stripe_index]) {
       granted_sizes_bytes_[capability.stripe_index] = grant.volume_size_bytes;
       on_stripe_change();
@@ -170,27 +164,9 @@ void LeasedVolume::apply_settings(const wire::StripeGrant& grant) {
   if (is_handover_requested_) on_stripe_change();
 }
 
-// A client may have died with writes that still wait here. Without any other, the snapshot must
-// equal the volume, so it includes them.
-void LeasedVolume::start_snapshot(const wire::StripeGrant& grant) {
-  // The controller gives a snapshot up if the writes take too long.
-  if (grant.last_snapshot_id == last_snapshot_id_ && !grant.is_snapshot_pending)
-    snapshot_size_bytes_.reset();
-  if (grant.last_snapshot_id <= last_snapshot_id_) return;
-  last_snapshot_id_ = grant.last_snapshot_id;
-  snapshot_size_bytes_.reset();
-  if (!grant.is_snapshot_pending || is_stopped()) return;
-  pipeline_.mark_mutations(timer_);
-  if (!pipeline_.has_marked_mutations()) return queue_markers();
-  snapshot_size_bytes_ = pipeline_.get_size_bytes();
-}
-
-// The markers are queued at one instant. So if a write is in the snapshot, so are all that
-// completed before its submission, on any stripe. A stripe that loses its marker loses all later
-// writes too, so the next holder's marker, which precedes its writes, completes the same snapshot.
-void LeasedVolume::queue_markers() {
-  snapshot_size_bytes_.reset();
-  for (Holder& holder : holders_) holder.start_snapshot(last_snapshot_id_);
+void LeasedVolume::pass_barrier(const wire::BarrierPassage& passage) {
+  // A holder that is about to detach leaves the group's snapshot to the next one.
+  if (!is_flushing_ && !suspension_) snapshots_.pass_barrier(passage);
 }
 
 void LeasedVolume::fence() {
@@ -213,7 +189,7 @@ void LeasedVolume::advance_state() {
     suspension_->has_requests = state_ == VolumeState::kStandby && has_refused_request_;
     if (!suspension_->is_standby) step_fencing_query();
   } else {
-    if (snapshot_size_bytes_ && !pipeline_.has_marked_mutations()) queue_markers();
+    snapshots_.step();
     step_lease();
   }
   if (state_ == VolumeState::kDetaching) continue_detach();
@@ -277,7 +253,7 @@ void LeasedVolume::step_handover() {
 void LeasedVolume::continue_detach() {
   const TimePoint now = context_.timers.get_time();
   TimePoint deadline = detach_deadline_.value_or(now + detach_timeout_);
-  if (pipeline_.is_idle() && !std::exchange(is_flushing_, true)) {
+  if (pipeline_.is_idle() && !snapshots_.is_withholding() && !std::exchange(is_flushing_, true)) {
     deadline = std::min(deadline, suspension_ ? now : now + kFlushTimeout);
     for (Holder& holder : holders_) holder.start_flush();
   }
@@ -294,17 +270,20 @@ void LeasedVolume::continue_detach() {
 void LeasedVolume::stop(VolumeState state, StatusCode code) {
   for (Holder& holder : holders_) holder.stop();
   pipeline_.fail_requests(code);
+  snapshots_.cancel_snapshot();
   accounting_.stop();
   state_ = state;
 }
 
 bool LeasedVolume::update_report() {
   if (std::ranges::equal(report_.stripes, holders_, {}, {}, &Holder::get_report) &&
-      report_.is_exclusive == is_exclusive_ && report_.suspension == suspension_) {
+      report_.is_exclusive == is_exclusive_ && report_.suspension == suspension_ &&
+      report_.barrier_progress == snapshots_.get_progress()) {
     return false;
   }
   report_.is_exclusive = is_exclusive_;
   report_.suspension = suspension_;
+  report_.barrier_progress = snapshots_.get_progress();
   report_.stripes.clear();
   for (const Holder& holder : holders_) report_.stripes.push_back(holder.get_report());
   ++report_.report_number;

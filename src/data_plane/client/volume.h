@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "data_plane/client/request_pipeline.h"
+#include "data_plane/client/snapshot_coordinator.h"
 
 namespace keel::client {
 
@@ -24,6 +25,7 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   HolderStatistics get_statistics() const override;
   wire::LeaseReport get_report() const override { return report_; }
   void update_grants(std::span<const wire::StripeGrant> grants) override;
+  void pass_barrier(const wire::BarrierPassage& passage) override;
   void fence() override;
   void suspend() override;
   void resume(const wire::Lease& lease) override;
@@ -37,8 +39,6 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   void start_lease(const wire::Lease& lease);
   void stop_lease(bool is_standby);
   void apply_settings(const wire::StripeGrant& grant);
-  void start_snapshot(const wire::StripeGrant& grant);
-  void queue_markers();
   void set_exclusive();
   void advance_state();
   void check_fencing();
@@ -58,11 +58,11 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   // From standby until the next takeover has completed. The other host may still write then, so a
   // request stays with its client, and ends with it.
   bool is_awaiting_takeover_ = false;
-  bool has_refused_request_ = false;                  // In that time, and none was accepted since.
-  std::optional<std::uint64_t> snapshot_size_bytes_;  // Set while its markers wait for writes.
+  bool has_refused_request_ = false;  // In that time, and none was accepted since.
   replication::VolumeConfirmations confirmations_;
   Holders holders_;
   VolumeObserver& observer_;
+  SnapshotCoordinator snapshots_{context_.timers, timer_, holders_, pipeline_};
 
   const std::string holder_name_;
   Timer timer_;
@@ -76,7 +76,6 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   replication::HolderCounters earlier_counters_;  // Under the attachment's earlier leases.
   bool is_exclusive_ = false;                     // No previous holder can confirm a new read.
   Revision settings_revision_{};
-  SnapshotId last_snapshot_id_{};
   std::vector<std::uint64_t> granted_sizes_bytes_;  // By stripe.
   Duration detach_timeout_{};
   std::optional<TimePoint> detach_deadline_;

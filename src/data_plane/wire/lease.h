@@ -9,6 +9,7 @@
 #include "common/base/endpoint.h"
 #include "common/model/io_totals.h"
 #include "data_plane/wire/capability.h"
+#include "data_plane/wire/snapshot_barrier.h"
 
 // What a lease holder and the controller tell each other. The holder repeats its report, and the
 // controller answers each report with the current grants, so either may be lost or duplicated.
@@ -84,6 +85,8 @@ struct StripeGrant {
   std::optional<StandbyInfo> standby{};  // Only a claim after a restore uses it.
   // A swap removes this replica and this witness, which leaves two copies.
   std::optional<SlotSet> leaving_slots{};
+  // The pending snapshot belongs to a group, and no earlier holder has queued its markers.
+  std::optional<SnapshotBarrier> snapshot_barrier{};
 
   bool operator==(const StripeGrant&) const = default;
 };
@@ -182,6 +185,7 @@ struct LeaseReport {
   // The totals since the attach, unless a controller has recorded them. A change of this field does
   // not raise report_number.
   std::optional<IoTotals> io_totals{};
+  std::optional<BarrierProgress> barrier_progress{};  // Of this lease's last group snapshot.
 
   // Returns the snapshot that every stripe reports, or zero if they differ.
   SnapshotId get_complete_snapshot_id() const {

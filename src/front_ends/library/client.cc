@@ -189,6 +189,14 @@ struct IoContext::State {
     while (!is_true()) run_once(kConditionCheckInterval);
   }
 
+  // Runs `call` on another thread, because it waits for this context's volumes.
+  void poll_during_call(const std::function<void()>& call) {
+    check_outside_completion();
+    std::future<void> result = std::async(std::launch::async, call);
+    poll_until([&] { return result.wait_for(0s) == std::future_status::ready; });
+    result.get();
+  }
+
   Client::State& client;
   reactor::Reactor reactor;
   std::unique_ptr<client::Engine> engine;
@@ -280,13 +288,10 @@ void Volume::detach(std::chrono::milliseconds timeout) {
 
 void Volume::create_snapshot(const std::string& name) {
   IoContext::State& context = state_->context;
-  context.check_outside_completion();
-  std::future<void> creation = std::async(std::launch::async, [&] {
+  context.poll_during_call([&] {
     context.client.control_client.create_snapshot(
         {.volume_name = state_->name, .name = name, .volume_id = state_->volume_id});
   });
-  context.poll_until([&] { return creation.wait_for(0s) == std::future_status::ready; });
-  creation.get();
 }
 
 const std::string& Volume::get_name() const { return state_->name; }
@@ -354,6 +359,14 @@ void IoContext::detach_all(std::span<Volume> volumes, std::chrono::milliseconds 
     if (!first_error) first_error = std::move(error);
   }
   if (first_error) throw Error(*first_error);
+}
+
+void IoContext::create_snapshot_group(const std::string& name,
+                                      std::span<const std::string> volume_names) {
+  state_->poll_during_call([&] {
+    state_->client.control_client.create_snapshot_group(
+        {name, {volume_names.begin(), volume_names.end()}});
+  });
 }
 
 bool IoContext::poll() {

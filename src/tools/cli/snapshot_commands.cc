@@ -1,5 +1,3 @@
-#include <fmt/chrono.h>
-
 #include <nlohmann/json.hpp>
 
 #include "common/config/units.h"
@@ -7,6 +5,7 @@
 #include "tools/cli/clients.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
+#include "tools/cli/snapshot_output.h"
 
 namespace keel::cli {
 namespace {
@@ -14,23 +13,15 @@ namespace {
 using api::SnapshotInfo;
 using api::SnapshotName;
 
-std::string format_name(const SnapshotInfo& snapshot) {
-  return to_string(SnapshotName{snapshot.volume_name, snapshot.name});
-}
-
-std::string format_creation_time(const SnapshotInfo& snapshot) {
-  return fmt::format("{:%FT%TZ}{}", fmt::gmtime(std::time_t(snapshot.creation_time_ms / 1000)),
-                     snapshot.is_pending ? " (pending)" : "");
-}
-
 void print_snapshot(const SnapshotInfo& snapshot, Format format) {
   if (format == Format::kJson) return print_control_json(snapshot);
-  print_table({{"Name:", format_name(snapshot)},
+  print_table({{"Name:", format_snapshot_name(snapshot)},
                {"Created:", format_creation_time(snapshot)},
                {"Size:", config::format_size(snapshot.size_bytes)},
                {"Allocated:", config::format_size(snapshot.allocated_bytes)},
                {"Booked:", config::format_size(snapshot.booked_bytes)},
-               {"Attached to:", snapshot.holder.value_or("-")}});
+               {"Attached to:", snapshot.holder.value_or("-")},
+               {"Group:", snapshot.group_id ? api::format_group_id(*snapshot.group_id) : "-"}});
 }
 
 void create_snapshot(const SnapshotName& name, Format format) {
@@ -60,14 +51,7 @@ void print_snapshots(const std::optional<std::string>& volume_name, Format forma
   const std::vector<SnapshotInfo> snapshots =
       volume_name ? client.list_snapshots(*volume_name) : list_all_snapshots(client);
   if (format == Format::kJson) return print_control_json(snapshots);
-  std::vector<Row> rows{{"NAME", "CREATED", "SIZE", "ALLOCATED", "BOOKED", "ATTACHED TO"}};
-  for (const SnapshotInfo& snapshot : snapshots) {
-    rows.push_back({format_name(snapshot), format_creation_time(snapshot),
-                    config::format_size(snapshot.size_bytes),
-                    config::format_size(snapshot.allocated_bytes),
-                    config::format_size(snapshot.booked_bytes), snapshot.holder.value_or("-")});
-  }
-  print_table(rows);
+  print_snapshot_table(snapshots);
 }
 
 // Adds a command whose arguments are VOLUME SNAPSHOT, or VOLUME@SNAPSHOT.
@@ -120,6 +104,7 @@ void add_snapshot_commands(CLI::App& app) {
                          connect_to_controllers().delete_snapshot(name);
                          if (format == Format::kJson) print_json({{"deleted", to_string(name)}});
                        });
+  add_snapshot_group_commands(group);
   for (CLI::App* command : group.get_subcommands({})) add_tenant_option(*command);
 }
 

@@ -59,6 +59,22 @@ TEST_F(CApiTest, ForcedTakeoverFencesTheFirstHolder) {
   EXPECT_EQ(keel_detach(second, &error_), KEEL_OK);
 }
 
+TEST_F(CApiTest, SnapshotGroupHasEveryVolume) {
+  const std::array names{"data", "batch-0"};
+  keel_volume* volume = keel_attach(context_, "data", nullptr, &error_);
+  EXPECT_EQ(keel_create_snapshot_group(context_, "group", names.data(), 0, &error_),
+            KEEL_INVALID_ARGUMENT);
+  EXPECT_EQ(keel_create_snapshot_group(context_, "group", names.data(), names.size(), &error_),
+            KEEL_OK)
+      << error_.message;
+  EXPECT_EQ(keel_detach(volume, &error_), KEEL_OK);
+  for (const char* name : {"data@group", "batch-0@group"}) {
+    keel_volume* snapshot = keel_attach(context_, name, nullptr, &error_);
+    ASSERT_NE(snapshot, nullptr) << error_.message;
+    EXPECT_EQ(keel_detach(snapshot, &error_), KEEL_OK);
+  }
+}
+
 TEST_F(CApiTest, SnapshotKeepsTheDataOfATrimmedRange) {
   keel_volume* volume = keel_attach(context_, "data", nullptr, &error_);
   std::string text = "text";

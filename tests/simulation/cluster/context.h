@@ -75,6 +75,8 @@ class Context {
   EventLoop loop;
   SimulatedNetwork network;
   std::int64_t clock_drift_ppm = 0;
+  // That of the HistoryChecker of every volume.
+  std::shared_ptr<std::uint64_t> history_clock = std::make_shared<std::uint64_t>();
   std::vector<Extent> repaired_extents;  // Of all members.
   std::optional<HostId> full_host;       // Its store refuses every write.
   // Called from inside an iteration, so it may only schedule what destroys a process.

@@ -90,6 +90,17 @@ void ControlPlane::report(const Caller& caller, const api::HolderReport& report,
       std::move(on_reply));
 }
 
+void ControlPlane::arrive_at_barrier(const Caller& caller, const api::BarrierArrival& arrival,
+                                     ReplyHandler<std::vector<wire::BarrierPassage>> on_reply) {
+  start_call(
+      caller, [](const auto& /*logic*/) { return controller::Transaction{}; },
+      [this, arrival](const auto& logic) {
+        barriers_.record_arrivals(logic, {&arrival, 1});
+        return barriers_.list_passages({&arrival, 1});
+      },
+      std::move(on_reply));
+}
+
 void ControlPlane::detach(const Caller& caller, const wire::LeaseReport& report,
                           ReplyHandler<bool> on_reply) {
   start_call(
@@ -159,6 +170,7 @@ void ControlPlane::restore_backup(const Backup& backup, bool replays_effects) {
 }
 
 void ControlPlane::set_available(bool is_available) {
+  if (!is_available) barriers_ = {};
   if (std::exchange(is_available_, is_available) == is_available) return;
   context_.trace("controller: {}", is_available ? "up" : "down");
   if (is_available) state_.restart_observation(context_.loop.get_time());

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "control_plane/api/lease.h"
+#include "control_plane/controller/logic/leases/barrier_table.h"
 #include "control_plane/controller/logic/repair/repair_planner.h"
 #include "control_plane/controller/logic/restore/effects.h"
 #include "simulation/cluster/host_assignments.h"
@@ -51,6 +52,9 @@ class ControlPlane {
               ReplyHandler<wire::Lease> on_reply);
   void report(const Caller& caller, const api::HolderReport& report,
               ReplyHandler<api::LeaseUpdate> on_reply);
+  // It answers at once.
+  void arrive_at_barrier(const Caller& caller, const api::BarrierArrival& arrival,
+                         ReplyHandler<std::vector<wire::BarrierPassage>> on_reply);
   void detach(const Caller& caller, const wire::LeaseReport& report, ReplyHandler<bool> on_reply);
 
   // Carries out an operator's request at once. Throws Error if it is refused.
@@ -111,6 +115,7 @@ class ControlPlane {
       std::make_shared<security::ClusterKeys>(std::vector<std::string>{"key"});
   controller::ClusterState state_;
   Records records_;
+  controller::BarrierTable barriers_;  // A controller that goes down loses it.
   controller::EffectTracker effect_tracker_;
   std::vector<controller::Effects> effect_log_;
   std::map<VolumeId, LeaseEpoch> issued_epochs_;

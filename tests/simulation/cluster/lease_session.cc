@@ -14,6 +14,7 @@ using client::VolumeState;
 // A request whose lease was taken before any reply arrived is refused for ever.
 constexpr std::uint64_t kAttachAttemptCountMax = 4;
 constexpr Duration kRetryDelay = 10ms;
+constexpr Duration kArrivalIntervalMin = 500us;
 
 }  // namespace
 
@@ -204,6 +205,26 @@ void LeaseSession::on_volume_change() {
   context_.trace("{} epoch {}: {};{}", volume_.name, to_integer(report.lease_epoch),
                  kStateNames.at(to_integer(state)), stripes);
   request_report();
+  const std::optional<api::BarrierArrival> arrival = leases::find_barrier_arrival(report);
+  if (std::exchange(arrival_, arrival) != arrival && arrival)
+    repeat_arrival(*arrival, kArrivalIntervalMin);
+}
+
+void LeaseSession::repeat_arrival(const api::BarrierArrival& arrival, Duration interval) {
+  if (arrival != arrival_) return;
+  const auto on_reply = [this](const std::vector<wire::BarrierPassage>& passages) {
+    for (const wire::BarrierPassage& passage : passages) {
+      context_.trace("{}: all holders have reached stage {}", volume_.name,
+                     to_integer(passage.stage));
+      attached_->pass_barrier(passage);
+      context_.record_probe(Probe::kBarrierPassed, get_host());
+    }
+  };
+  environment_.control_plane.arrive_at_barrier(get_caller(), arrival, bind_weakly(on_reply));
+  environment_.process.post_after(interval, bind_weakly([=, this] {
+                                    repeat_arrival(
+                                        arrival, std::min(interval * 3 / 2, api::kBarrierWaitMax));
+                                  }));
 }
 
 void LeaseSession::record_statistics_probes() {

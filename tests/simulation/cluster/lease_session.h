@@ -83,6 +83,8 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
   auto bind_weakly(Handler handler);
   void call_controller();
   void repeat_calls();
+  // Repeats arrival_ at growing intervals, until the holder has left that stage.
+  void repeat_arrival(const api::BarrierArrival& arrival, Duration interval);
   void record_statistics_probes();
   void check_outcome(const RequestSpecification& specification, StatusCode code);
 
@@ -92,6 +94,7 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
   api::AttachRequest attach_request_;
   LeaseEpoch lease_epoch_{};
   std::unique_ptr<leases::LeaseTracker> tracker_;
+  std::optional<api::BarrierArrival> arrival_;
   bool is_assigned_before_attach_ = true;
   bool has_application_ = true;
   bool has_migration_ = false;

@@ -74,12 +74,15 @@ namespace keel::simulation {
   X(kWriteAcknowledged, "write or trim acknowledged")                              \
   X(kReadCompleted, "read or block status completed")                              \
   X(kFormerHolderRead, "read completed by a holder after its successor took over") \
+  X(kBarrierPassed, "holder heard that all of a group have reached a stage")       \
   X(kBusy, "request refused as busy")                                              \
   X(kNoSpace, "write failed for lack of space")                                    \
   /* Checks */                                                                     \
   X(kDurabilityChecked, "acknowledgement checked against recovered disks")         \
   X(kReplicasCompared, "clean replicas compared")                                  \
   X(kSnapshotChecked, "snapshot checked against the history")                      \
+  X(kGroupChecked, "snapshot group checked against the histories")                 \
+  X(kGroupFailed, "snapshot group failed")                                         \
   X(kSnapshotAttached, "snapshot attached and read")                               \
   X(kDegradedProgress, "progress checked with a node down")                        \
   X(kDoublyDegradedProgress, "progress checked with two nodes down")               \

@@ -13,9 +13,12 @@ struct TrackedVolume {
   TrackedVolume(Context& context, std::string volume_name, RegisterLayout register_layout)
       : name(std::move(volume_name)),
         layout(std::move(register_layout)),
-        history(layout.get_register_count(), [this, &context](const std::string& description) {
-          context.report_violation(fmt::format("{} (volume {})", description, name));
-        }) {}
+        history(
+            layout.get_register_count(),
+            [this, &context](const std::string& description) {
+              context.report_violation(fmt::format("{} (volume {})", description, name));
+            },
+            context.history_clock) {}
   TrackedVolume(const TrackedVolume&) = delete;
   TrackedVolume& operator=(const TrackedVolume&) = delete;
 

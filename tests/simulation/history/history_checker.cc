@@ -20,8 +20,11 @@ std::vector<HistoryChecker::Version>::iterator HistoryChecker::Register::find_fi
   return std::ranges::lower_bound(versions, order, {}, &Version::order);
 }
 
-HistoryChecker::HistoryChecker(std::uint32_t register_count, ViolationHandler on_violation)
-    : registers_(register_count), on_violation_(std::move(on_violation)) {}
+HistoryChecker::HistoryChecker(std::uint32_t register_count, ViolationHandler on_violation,
+                               Clock clock)
+    : registers_(register_count),
+      on_violation_(std::move(on_violation)),
+      clock_(std::move(clock)) {}
 
 void HistoryChecker::record_takeover(LeaseEpoch lease_epoch) {
   serving_epoch_ = std::max(serving_epoch_, lease_epoch);
@@ -33,8 +36,8 @@ HistoryChecker::Operation HistoryChecker::start_write(LeaseEpoch lease_epoch, Re
   write.is_trim = is_trim;
   Version version{write.order, is_trim ? ContentId::kZeros : get_content_id(write)};
   // A former holder's writes depend on none of its successors', so they count as earlier.
-  version.submission_time = ++time_;
-  first_write_times_.emplace(lease_epoch, time_);
+  version.submission_time = ++*clock_;
+  first_write_times_.emplace(lease_epoch, get_time());
   for (const auto& [epoch, time] : first_write_times_) {
     if (epoch > lease_epoch) version.submission_time = std::min(version.submission_time, time);
   }
@@ -46,7 +49,7 @@ HistoryChecker::Operation HistoryChecker::start_write(LeaseEpoch lease_epoch, Re
 }
 
 void HistoryChecker::acknowledge_write(const Operation& write) {
-  ++time_;
+  ++*clock_;
   for (std::uint32_t index = write.range.first; index < write.range.end; ++index) {
     // A trim of part of an unallocated block changes nothing, and is carried out as a read. So a
     // fenced holder may complete it, under the conditions of a read.
@@ -57,7 +60,6 @@ void HistoryChecker::acknowledge_write(const Operation& write) {
       check_read_result(write, index, ContentId::kZeros);
     } else {
       record_effect(index, write.order);
-      registers_[index].find_first_from(write.order)->acknowledgement_time = time_;
     }
   }
 }
@@ -101,6 +103,7 @@ void HistoryChecker::check_read_result(const Operation& read, std::uint32_t regi
         describe_request(lower_bound)));
   }
   if (*earliest == latest) {
+    ++*clock_;
     const RegisterRange block = RegisterLayout::get_block_registers(register_index);
     for (std::uint32_t index = block.first; index < block.end; ++index) {
       record_effect(index, latest);
@@ -118,8 +121,9 @@ bool HistoryChecker::is_at_least(const Operation& write, std::uint32_t register_
                      [&](const Version& version) { return version.content_id == content_id; });
 }
 
-void HistoryChecker::check_snapshot(const SnapshotContents& contents, std::uint64_t start_time,
-                                    std::uint64_t end_time) const {
+std::uint64_t HistoryChecker::check_snapshot(const SnapshotContents& contents,
+                                             std::uint64_t start_time, std::uint64_t end_time,
+                                             std::string_view subject) const {
   std::uint64_t time = start_time;
   for (bool has_moved = true; std::exchange(has_moved, false);) {
     for (std::size_t index = 0; index < registers_.size(); ++index) {
@@ -127,14 +131,16 @@ void HistoryChecker::check_snapshot(const SnapshotContents& contents, std::uint6
       if (!content_id) continue;
       const std::uint64_t crash_time = find_crash_time(registers_[index], *content_id, time);
       if (crash_time > end_time) {
-        return on_violation_(fmt::format(
-            "wrong snapshot: register {} has content {}, which it did not have from time {} to {}; "
-            "the snapshot was requested at time {}",
-            index, to_integer(*content_id), time, end_time, start_time));
+        on_violation_(
+            fmt::format("wrong {}: register {} has content {}, which it did not have from time {} "
+                        "to {}; it cannot be older than time {}",
+                        subject, index, to_integer(*content_id), time, end_time, start_time));
+        return start_time;
       }
       has_moved |= std::exchange(time, crash_time) != crash_time;
     }
   }
+  return time;
 }
 
 std::uint64_t HistoryChecker::find_crash_time(const Register& state, ContentId content_id,
@@ -168,6 +174,7 @@ void HistoryChecker::record_effect(std::uint32_t register_index, RequestOrder or
                               describe_request(order), register_index, version->exclusion_reason));
   }
   version->has_taken_effect = true;
+  version->acknowledgement_time = std::min(version->acknowledgement_time, get_time());
   state.latest_effective_order = std::max(state.latest_effective_order, order);
 }
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -39,7 +40,11 @@ class HistoryChecker {
     bool is_trim = false;
   };
 
-  HistoryChecker(std::uint32_t register_count, ViolationHandler on_violation);
+  // The times of checkers with one clock are comparable.
+  using Clock = std::shared_ptr<std::uint64_t>;
+
+  HistoryChecker(std::uint32_t register_count, ViolationHandler on_violation,
+                 Clock clock = std::make_shared<std::uint64_t>());
 
   // Writes that lower epochs submit from now on must have no effect.
   void record_takeover(LeaseEpoch lease_epoch);
@@ -63,11 +68,12 @@ class HistoryChecker {
   bool is_at_least(const Operation& write, std::uint32_t register_index,
                    ContentId content_id) const;
 
-  // Counts the submissions and acknowledgements of writes.
-  std::uint64_t get_time() const { return time_; }
-  // Checks that a power loss between the two times could have left `contents`.
-  void check_snapshot(const SnapshotContents& contents, std::uint64_t start_time,
-                      std::uint64_t end_time) const;
+  // Counts the submissions and acknowledgements of writes, and the reads that reveal one.
+  std::uint64_t get_time() const { return *clock_; }
+  // Checks that a power loss between the two times could have left `contents`, and returns the
+  // first such time. A violation names `subject`.
+  std::uint64_t check_snapshot(const SnapshotContents& contents, std::uint64_t start_time,
+                               std::uint64_t end_time, std::string_view subject = "snapshot") const;
   // For a clone, before any request. No volume of its family may reach `request_count`.
   void start_from(const SnapshotContents& contents, std::uint64_t request_count);
 
@@ -78,7 +84,7 @@ class HistoryChecker {
     bool has_taken_effect = false;
     const char* exclusion_reason = nullptr;  // Set if it must never take effect.
     std::uint64_t submission_time = 0;
-    std::uint64_t acknowledgement_time = UINT64_MAX;
+    std::uint64_t acknowledgement_time = UINT64_MAX;  // Or that of the first read that returned it.
   };
 
   struct Register {
@@ -99,7 +105,7 @@ class HistoryChecker {
   ViolationHandler on_violation_;
   LeaseEpoch serving_epoch_{};
   std::uint64_t request_count_ = 0;
-  std::uint64_t time_ = 0;
+  Clock clock_;
   std::map<LeaseEpoch, std::uint64_t> first_write_times_;
 };
 

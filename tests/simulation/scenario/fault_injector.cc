@@ -19,7 +19,8 @@ constexpr std::array kTriggerProbes{
     Probe::kBlocksImported, Probe::kReplicaMarker,    Probe::kWitnessMarker,
     Probe::kSnapshotCopied, Probe::kCloneForked,      Probe::kResumed,
     Probe::kHandover,       Probe::kBypass,           Probe::kCopyAdded,
-    Probe::kRemovalChosen,  Probe::kCopyRemoved,      Probe::kWitnessReplaced};
+    Probe::kRemovalChosen,  Probe::kCopyRemoved,      Probe::kWitnessReplaced,
+    Probe::kBarrierPassed};
 // A fault is armed with several probes, because a run reaches only some of them.
 constexpr int kProbesPerFault = 3;
 

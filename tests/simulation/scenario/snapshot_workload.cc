@@ -59,6 +59,7 @@ void SnapshotWorkload::run_action() {
   update_snapshots();
   const std::uint64_t choice = context_.random.draw_below(5);
   try {
+    if (choice == 0 && cluster_.get_volumes().size() > 1) return create_group();
     if (choice < 2 || snapshots_.empty()) return create_snapshot();
     TrackedSnapshot& snapshot = draw_snapshot();
     if (choice == 4) return start_rollback(snapshot);
@@ -127,6 +128,7 @@ void SnapshotWorkload::update_snapshots() {
     snapshot.completion_time = snapshot.volume.history.get_time();
     check_copies(snapshot);
   }
+  update_groups();
 }
 
 const controller::SnapshotRecord* SnapshotWorkload::find_record(

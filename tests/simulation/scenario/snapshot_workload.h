@@ -10,7 +10,7 @@ namespace keel::simulation {
 
 // Takes, clones, rolls back to and deletes snapshots at random. It reads each snapshot from
 // recovered disks, and checks that it is crash-consistent and never changes. The history of a clone
-// or of a rolled-back volume starts with its contents.
+// or of a rolled-back volume starts with its contents. Some snapshots form groups.
 class SnapshotWorkload {
  public:
   SnapshotWorkload(Cluster& cluster, const Scenario& scenario, Workload& workload,
@@ -39,11 +39,23 @@ class SnapshotWorkload {
     SnapshotContents contents{};
   };
 
+  struct TrackedGroup {
+    SnapshotGroupId group_id{};
+    std::size_t member_count = 0;
+    bool is_complete = false;
+  };
+
   void run_action();
   TrackedSnapshot& draw_snapshot();
   void create_snapshot();
   void clone_snapshot(TrackedSnapshot& snapshot);
   void start_clone(TrackedVolume& clone, const TrackedSnapshot& snapshot);
+  // These four are in group_workload.cc.
+  void create_group();
+  void load_group(SnapshotGroupId group_id, int burst_count);
+  // Checks the groups that have just completed or failed, and forgets those that are not whole.
+  void update_groups();
+  void check_group(const std::vector<const controller::SnapshotRecord*>& members);
   // These two are in rollback_workload.cc.
   void start_rollback(const TrackedSnapshot& snapshot);
   void try_rollback(const TrackedVolume& owner, SnapshotId snapshot_id, int attempt_count);
@@ -62,6 +74,7 @@ class SnapshotWorkload {
   DiskChecker& disk_checker_;
   std::function<void(TrackedVolume&)> on_clone_;
   std::list<TrackedSnapshot> snapshots_;
+  std::list<TrackedGroup> groups_;
   std::uint32_t request_count_ = 0;
   bool is_stopped_ = false;
 };

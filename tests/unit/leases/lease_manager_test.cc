@@ -34,6 +34,7 @@ struct FakeVolume final : client::AttachedVolume {
   void update_grants(std::span<const wire::StripeGrant> grants) override {
     grant_count += grants.size();
   }
+  void pass_barrier(const wire::BarrierPassage& /*passage*/) override {}
   void fence() override { change_state(VolumeState::kFenced); }
   void suspend() override { change_state(VolumeState::kAttaching); }
   void resume(const wire::Lease& lease) override { report.lease_epoch = lease.lease_epoch; }

@@ -56,7 +56,7 @@ void add_request(const Json& line, absl::Time time, Logs& logs) {
   using namespace api;
   constexpr auto kReplayedPaths = std::to_array<std::string_view>(
       {kRevokePath, kUpdatePath, kRollbackPath, kAssignPath, kUnassignPath, kRotateKeyPath,
-       kAttachPath, kDetachPath, kHostReleasePath});
+       kAttachPath, kDetachPath, kHostReleasePath, kGroupRollbackPath});
   LoggedRequest request{.time = time, .path = line.value("path", "")};
   if (!line.contains("token") || (line["status"] != 200 && line["status"] < 500) ||
       std::ranges::count(kReplayedPaths, request.path) == 0)

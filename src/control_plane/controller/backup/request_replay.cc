@@ -53,6 +53,8 @@ class RequestReplay {
       if (line.time < restore_time) continue;
       if (line.path == api::kRollbackPath) {
         add_rollback(line);
+      } else if (line.path == api::kGroupRollbackPath) {
+        check_group_rollback(line);
       } else if (line.path == api::kDetachPath) {
         add_detach(line);
       } else if (line.path == api::kAttachPath || line.path == api::kHostReleasePath) {
@@ -87,6 +89,15 @@ class RequestReplay {
     rollbacks_.push_back({&line, api::decode_json<api::RollbackRequest>(line.body)});
   } catch (const Error&) {
     // The request is invalid, so it was not applied.
+  }
+
+  // Only the effect log has the successors of a group's volumes.
+  void check_group_rollback(const LoggedRequest& line) {
+    if (precedes_backup(line)) return;
+    problems_.push_back(
+        fmt::format("they lack the volumes that the rollback of a snapshot group of tenant \"{}\" "
+                    "has created, so that rollback must be repeated unless the backup has it",
+                    line.tenant));
   }
 
   // As in the controller, the snapshot selects the volume. A retry's volume_id was never checked.

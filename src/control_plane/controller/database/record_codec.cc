@@ -41,14 +41,17 @@ KEEL_JSON_FIELDS(controller::AttachmentIo, attach_epoch, totals);
 KEEL_JSON_FIELDS(controller::IoAccount, totals, attachments, dropped_epoch);
 KEEL_JSON_FIELDS(controller::DeletedAccount, volume_id, attachments, dropped_epoch);
 KEEL_JSON_FIELDS(controller::DeletedIoRecord, totals, accounts);
+KEEL_JSON_FIELDS(controller::PendingGroupRecord, barrier, lease_epoch, pause_us, is_aborted,
+                 is_taken);
 KEEL_JSON_FIELDS(controller::VolumeRecord, name, tenant, volume_id, size_bytes, tier, qos,
                  volume_key, create_request_id, overrides, update_request_ids, interim_allocation,
                  lease, stripes, provenance, origin, is_reader, last_snapshot_id, snapshot_ids,
                  is_snapshot_pending, io, lineage, host_names, is_deleting, labels,
-                 pending_copy_count);
+                 pending_copy_count, pending_group);
 KEEL_JSON_FIELDS(controller::SnapshotStripe, sequence, allocated_block_count, booked_block_count);
+KEEL_JSON_FIELDS(controller::GroupMembership, group_id, member_index, member_count, pause_us);
 KEEL_JSON_FIELDS(controller::SnapshotRecord, volume_id, snapshot_id, name, create_request_id,
-                 creation_time_ms, size_bytes, stripes);
+                 creation_time_ms, size_bytes, stripes, group);
 KEEL_JSON_FIELDS(controller::StoreRecord, heartbeat, grant_revision, is_inventoried, shard_index,
                  first_generation, is_returning, is_draining, is_superseded, restored_generation);
 KEEL_JSON_FIELDS(controller::NodeRecord, name, failure_domain, state, instance_id, heartbeat_number,

@@ -22,12 +22,6 @@
 #include "keel/status.h"
 
 namespace keel::controller {
-namespace {
-
-// Below the attempt_timeout of ControlClient, which repeats the request.
-constexpr Duration kBackupTimeout = 2s;
-
-}  // namespace
 
 using api::decode_json;
 

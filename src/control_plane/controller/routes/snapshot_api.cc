@@ -51,21 +51,22 @@ std::string SnapshotApi::create_snapshot(const ApiRequest& request) {
   };
   execute_plan(request, plan, read, &Database::execute_write);
   if (info.is_pending) {
-    wait_for_completion(info.volume_id, info.snapshot_id);
+    wait_for_snapshot(database_, events_, info);
     // The cache has the snapshot, and a stale state only makes the client repeat the request.
     execute_plan(request, plan, read, &Database::execute_poll);
   }
   return api::encode_json(info);
 }
 
-void SnapshotApi::wait_for_completion(VolumeId volume_id, SnapshotId snapshot_id) {
+void wait_for_snapshot(Database& database, SnapshotEvents& events,
+                       const api::SnapshotInfo& snapshot) {
   const auto completion = std::make_shared<std::promise<void>>();
   const std::future<void> future = completion->get_future();
-  events_.add_listener(volume_id, [completion] { completion->set_value(); });
+  events.add_listener(snapshot.volume_id, [completion] { completion->set_value(); });
   bool is_pending = false;
-  database_.read_recent_state([&](const Context& context) {
-    const VolumeRecord* volume = context.state.find_volume(volume_id);
-    is_pending = volume != nullptr && volume->is_pending(snapshot_id);
+  database.read_recent_state([&](const Context& context) {
+    const VolumeRecord* volume = context.state.find_volume(snapshot.volume_id);
+    is_pending = volume != nullptr && volume->is_pending(snapshot.snapshot_id);
   });
   if (is_pending) future.wait_for(kCompletionTimeout);
 }

@@ -2,10 +2,15 @@
 
 #include <vector>
 
+#include "control_plane/api/snapshot.h"
 #include "control_plane/controller/routes/snapshot_events.h"
 #include "control_plane/controller/server/request_executor.h"
 
 namespace keel::controller {
+
+// Returns when the snapshot is complete or deleted, or well before ControlClient's attempt_timeout.
+void wait_for_snapshot(Database& database, SnapshotEvents& events,
+                       const api::SnapshotInfo& snapshot);
 
 // The requests about snapshots. A clone is created like any other volume.
 class SnapshotApi : RequestExecutor {
@@ -23,9 +28,6 @@ class SnapshotApi : RequestExecutor {
   std::string delete_snapshot(const ApiRequest& request);
   std::string roll_back_volume(const ApiRequest& request);
   std::string watch_leases(const ApiRequest& request);
-
-  // Returns when the snapshot is complete or deleted, or after kCompletionTimeout.
-  void wait_for_completion(VolumeId volume_id, SnapshotId snapshot_id);
 
   SnapshotEvents& events_;
 };

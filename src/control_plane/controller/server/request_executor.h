@@ -6,6 +6,9 @@
 
 namespace keel::controller {
 
+// How long a creation waits for the backup. It is below the attempt_timeout of ControlClient.
+inline constexpr Duration kBackupTimeout = 2s;
+
 // Decodes a request whose request_id is optional. One without it is not safe to retry.
 template <typename Request>
 Request decode_identified_request(const ApiRequest& request) {

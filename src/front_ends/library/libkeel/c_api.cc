@@ -164,6 +164,19 @@ keel_code keel_create_snapshot(keel_volume* volume, const char* name, keel_error
   });
 }
 
+keel_code keel_create_snapshot_group(keel_context* context, const char* name,
+                                     const char* const* volume_names, size_t volume_count,
+                                     keel_error* error) {
+  return call_guarded(error, [&] {
+    std::vector<std::string> names;
+    for (const char* volume_name :
+         std::span{require_non_null(volume_names, "volume_names"), volume_count})
+      names.emplace_back(require_non_null(volume_name, "an element of volume_names"));
+    require_non_null(context, "context")
+        ->context.create_snapshot_group(require_non_null(name, "name"), names);
+  });
+}
+
 keel_volume_info keel_get_volume_info(const keel_volume* volume) {
   const keel::VolumeQos qos = volume->volume.get_qos();
   return {.size_bytes = volume->volume.get_size_bytes(),

@@ -16,6 +16,7 @@
 #include "control_plane/controller/logic/restore/restore.h"
 #include "control_plane/controller/logic/volumes/clones.h"
 #include "control_plane/controller/logic/volumes/rollback.h"
+#include "control_plane/controller/logic/volumes/snapshot_groups.h"
 #include "control_plane/controller/logic/volumes/snapshots.h"
 #include "control_plane/controller/logic/volumes/volumes.h"
 #include "keel/status.h"
@@ -55,6 +56,7 @@ wire::StripeGrant build_grant(const Context& context, const VolumeRecord& volume
   wire::StripeGrant grant{.volume_size_bytes = volume.get_granted_allocation().size_bytes};
   grant.last_snapshot_id = volume.last_snapshot_id;
   grant.is_snapshot_pending = volume.is_snapshot_pending;
+  grant.snapshot_barrier = find_snapshot_barrier(volume);
   grant.capability = {
       .volume_id = volume.volume_id,
       .issued_revision = get_issued_revision(context.state, stripe),
@@ -197,6 +199,7 @@ bool has_current_replicas(const wire::StripeReport& report, QuorumLayout layout)
 void apply_report(const Context& context, const wire::LeaseReport& report, VolumeRecord& volume,
                   Transaction& transaction) {
   const bool was_moving = volume.has_destination();
+  apply_barrier_progress(report, volume);
   complete_snapshot(context.state, report, volume, transaction);
   for (std::size_t index = 0; index < report.stripes.size(); ++index) {
     StripeRecord& stripe = volume.stripes[index];
@@ -211,6 +214,18 @@ void apply_report(const Context& context, const wire::LeaseReport& report, Volum
     volume.interim_allocation.reset();
     volume.reissue_grants();
   }
+}
+
+// The leader would decide too, but later.
+Transaction plan_group_decisions(const ClusterState& state,
+                                 std::span<const api::HolderReport> reports) {
+  for (const api::HolderReport& report : reports) {
+    const VolumeRecord* volume = state.find_volume(report.report.volume_id);
+    if (volume == nullptr) continue;
+    if (Transaction decision = plan_group_decision(state, *volume); !decision.empty())
+      return decision;
+  }
+  return {};
 }
 
 // Returns whether the volume's latest attach is in standby, and has never had the lease.
@@ -345,6 +360,7 @@ Transaction plan_reports(const Context& context, std::span<const api::HolderRepo
     if (transaction.size() >= kTransactionVolumeCountMax) break;
   }
   if (has_booked) transaction.push_back(state.make_admission_write());
+  if (transaction.empty()) transaction = plan_group_decisions(state, reports);
   return transaction.empty() ? plan_suspensions(context, reports) : transaction;
 }
 
@@ -432,6 +448,7 @@ Transaction plan_detach(const Context& context, const wire::LeaseReport& report)
   if (find_held_volume(context, report) != nullptr) {
     if (volume.is_reader) return state.make_deletion(volume);
     apply_report(context, report, volume, transaction);
+    pass_barrier_to_next_lease(report, volume);
     // Without its final report, the holder may have failed over unnoticed.
     for (StripeRecord& stripe : volume.stripes) stripe.is_clean &= !report.stripes.empty();
     volume.lease.holder_kind == HolderKind::kRepair ? end_lease(volume, report.is_releasable)

@@ -6,6 +6,7 @@
 #include "control_plane/controller/logic/repair/pending_increases.h"
 #include "control_plane/controller/logic/repair/replacement.h"
 #include "control_plane/controller/logic/restore/restore.h"
+#include "control_plane/controller/logic/volumes/snapshot_groups.h"
 #include "control_plane/controller/logic/volumes/snapshots.h"
 
 namespace keel::controller {
@@ -96,7 +97,8 @@ RepairPlan RepairPlanner::plan_repairs(const Context& context) {
       [&](VolumeId volume_id) { return is_own_lease(state.find_volume(volume_id)->lease); });
 
   RepairPlan plan;
-  Transaction deletion;  // Two could write the same DeletionsRecord, so a plan has at most one.
+  // Or a group's decision. Two could write the same DeletionsRecord, so a plan has at most one.
+  Transaction deletion;
   for (const VolumeId volume_id : volume_ids) {
     const VolumeRecord& volume = *state.find_volume(volume_id);
     Progress& progress =
@@ -118,7 +120,8 @@ RepairPlan RepairPlanner::plan_repairs(const Context& context) {
           context, volume, context.get_observed_time(progress.since),
           context.get_observed_time(progress.partition_time.value_or(context.now)));
     }
-    if (volume.is_snapshot_pending &&
+    if (deletion.empty()) deletion = plan_group_decision(state, volume);
+    if (volume.is_snapshot_pending && deletion.empty() &&
         context.get_observed_time(progress.snapshot_time) >= api::kSnapshotTimeout) {
       deletion = plan_snapshot_deletion(context.with_tenant(volume.tenant), volume_id,
                                         progress.snapshot_id);

@@ -72,7 +72,7 @@ void RestoredRecords::add_volume(VolumeRecord volume, Revision revision) {
   if (!volume.snapshot_ids.empty())
     volume.last_snapshot_id = static_cast<SnapshotId>(to_integer(volume.snapshot_ids.front()) - 1);
   volume.snapshot_ids.clear();
-  volume.is_snapshot_pending = false;
+  volume.end_pending_snapshot();
   for (StripeRecord& stripe : volume.stripes) stripe.snapshot_block_count = 0;
   if (volume.tenant != api::kDefaultTenant)
     records_.try_emplace(std::string{kTenantKeyPrefix} + volume.tenant, TenantRecord{});

@@ -93,7 +93,7 @@ Transaction plan_replacement(const ClusterState& state, VolumeRecord volume,
   }
   std::vector<SnapshotId>& ids = volume.snapshot_ids;
   std::erase(ids, snapshot.snapshot_id);
-  if (volume.is_pending(snapshot.snapshot_id)) volume.is_snapshot_pending = false;
+  if (volume.is_pending(snapshot.snapshot_id)) volume.end_pending_snapshot();
   if (stripes.empty())
     return {state.make_write(get_record_key(snapshot), std::monostate{}),
             state.make_write(std::move(volume))};
@@ -113,6 +113,9 @@ Transaction plan_snapshot_correction(const ClusterState& state, const VolumeReco
     return recorded.booked_block_count >= actual.booked_block_count;
   };
   for (const auto& [snapshot_id, snapshot] : state.get_snapshots(volume.volume_id)) {
+    // Nodes cannot tell whether a group's barrier held. Its snapshots return as unknown ones.
+    if (snapshot.group && volume.is_pending(snapshot_id))
+      return plan_replacement(state, volume, snapshot, {});
     if (!volume.is_pending(snapshot_id) && !found.contains(snapshot_id) &&
         may_be_on_missing_member(volume, stripe_members, snapshot_id))
       continue;

@@ -219,22 +219,23 @@ Transaction ClusterState::make_deletion(const VolumeRecord& volume) const {
           ? Transaction{make_write(get_record_key(volume), std::monostate{})}
           : make_deletion(volume.is_reader ? DeletionKind::kSnapshot : DeletionKind::kVolume,
                           get_record_key(volume), volume.tenant, volume.create_request_id);
-  if (auto write = make_deleted_io_write(volume)) transaction.push_back(std::move(*write));
+  add_deleted_io(volume, transaction);
   return transaction;
 }
 
-std::optional<Write> ClusterState::make_deleted_io_write(const VolumeRecord& volume) const {
-  if (volume.io.totals == IoTotals{} && volume.lease.attach_epoch == LeaseEpoch{})
-    return std::nullopt;
+void ClusterState::add_deleted_io(const VolumeRecord& volume, Transaction& transaction) const {
+  if (volume.io.totals == IoTotals{} && volume.lease.attach_epoch == LeaseEpoch{}) return;
   constexpr std::uint64_t kKeyCount = 32;
   constexpr std::size_t kAccountCountMax = 16;
   const std::string key = get_deleted_io_prefix(volume.tenant) +
                           std::to_string(to_integer(volume.volume_id) % kKeyCount);
-  DeletedIoRecord record = get_or_empty(deleted_io_, key);
+  auto write = std::ranges::find(transaction, key, &Write::key);
+  if (write == transaction.end())
+    write = transaction.insert(write, make_write(key, get_or_empty(deleted_io_, key)));
+  auto& record = std::get<DeletedIoRecord>(write->record);
   record.totals += volume.io.totals;
   if (record.accounts.size() >= kAccountCountMax) record.accounts.erase(record.accounts.begin());
   record.accounts.push_back({volume.volume_id, volume.io.attachments, volume.io.dropped_epoch});
-  return make_write(key, std::move(record));
 }
 
 std::map<std::string, DeletedIoRecord> ClusterState::list_deleted_io(
@@ -351,6 +352,9 @@ void ClusterState::apply_record(const std::string& key, Revision revision, const
                  std::get_if<VolumeRecord>(&record), revision, now);
   } else if (const auto* snapshot = std::get_if<SnapshotRecord>(&record)) {
     snapshots_[snapshot->volume_id][snapshot->snapshot_id] = *snapshot;
+    if (const std::optional<GroupMembership>& group = snapshot->group)
+      group_members_[{group->group_id, group->member_index}] = {snapshot->volume_id,
+                                                                snapshot->snapshot_id};
   } else if (const auto* node = std::get_if<NodeRecord>(&record)) {
     apply_node(*node, revision, now);
   } else if (const auto* deletions = std::get_if<DeletionsRecord>(&record)) {
@@ -541,14 +545,27 @@ bool ClusterState::is_pending(const SpaceRelease& release) const {
 }
 
 void ClusterState::drop_deleted_snapshots(const VolumeRecord& previous, const VolumeRecord* next) {
-  if (previous.snapshot_ids.empty()) return;
-  if (next == nullptr || next->snapshot_ids.empty()) {
-    snapshots_.erase(previous.volume_id);
-  } else if (next->snapshot_ids != previous.snapshot_ids) {
-    std::erase_if(snapshots_[previous.volume_id], [&](const auto& entry) {
-      return !std::ranges::binary_search(next->snapshot_ids, entry.first);
-    });
-  }
+  if (previous.snapshot_ids.empty() ||
+      (next != nullptr && next->snapshot_ids == previous.snapshot_ids))
+    return;
+  SnapshotMap& snapshots = snapshots_[previous.volume_id];
+  std::erase_if(snapshots, [&](const auto& entry) {
+    if (next != nullptr && std::ranges::binary_search(next->snapshot_ids, entry.first))
+      return false;
+    if (const std::optional<GroupMembership>& group = entry.second.group)
+      group_members_.erase({group->group_id, group->member_index});
+    return true;
+  });
+  if (snapshots.empty()) snapshots_.erase(previous.volume_id);
+}
+
+std::vector<const SnapshotRecord*> ClusterState::list_group_members(
+    SnapshotGroupId group_id) const {
+  std::vector<const SnapshotRecord*> members;
+  for (auto entry = group_members_.lower_bound({group_id, 0});
+       entry != group_members_.end() && entry->first.first == group_id; ++entry)
+    members.push_back(&snapshots_.at(entry->second.first).at(entry->second.second));
+  return members;
 }
 
 const std::set<VolumeId>& ClusterState::get_held_volume_ids(const std::string& holder) const {

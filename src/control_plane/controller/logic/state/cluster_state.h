@@ -142,7 +142,7 @@ class ClusterState {
     return make_write(kAdmissionKey, AdmissionRecord{admission_.recovery, /*claim_id=*/{}});
   }
   // Keeps the I/O account of a record that is being deleted for its tenant, if it needs that.
-  std::optional<Write> make_deleted_io_write(const VolumeRecord& volume) const;
+  void add_deleted_io(const VolumeRecord& volume, Transaction& transaction) const;
   // Deletes the volume, and keeps its I/O totals for its tenant.
   Transaction make_deletion(const VolumeRecord& volume) const;
   Transaction make_deletion(DeletionKind kind, std::string_view record_key, std::string_view tenant,
@@ -182,6 +182,8 @@ class ClusterState {
   const VolumeTotals& get_volume_totals() const { return volume_totals_; }
 
   const SnapshotMap& get_snapshots(VolumeId volume_id) const;
+  // Returns the group's snapshots that still exist, by member_index.
+  std::vector<const SnapshotRecord*> list_group_members(SnapshotGroupId group_id) const;
   const std::set<VolumeId>& get_snapshotting_volume_ids() const { return snapshotting_volume_ids_; }
   const std::set<VolumeId>& get_standby_volume_ids() const { return standby_volume_ids_; }
   // The clones and readers of the volume's own snapshots.
@@ -295,6 +297,9 @@ class ClusterState {
   std::map<HolderRelease, std::uint64_t> holder_releases_;
   VolumeTotals volume_totals_;
   absl::node_hash_map<VolumeId, SnapshotMap> snapshots_;
+  // The members' keys in snapshots_, by group_id and member_index.
+  absl::btree_map<std::pair<SnapshotGroupId, std::uint32_t>, std::pair<VolumeId, SnapshotId>>
+      group_members_;
   std::set<VolumeId> snapshotting_volume_ids_;
   std::set<VolumeId> standby_volume_ids_;
   absl::flat_hash_map<VolumeId, std::set<VolumeId>> clone_ids_;        // By parent.

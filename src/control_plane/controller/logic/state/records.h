@@ -303,6 +303,15 @@ struct LineageRecord {
   std::vector<SnapshotRange> base_ranges{};
 };
 
+// A volume's part in a group snapshot that is pending. See snapshot_groups.h.
+struct PendingGroupRecord {
+  wire::SnapshotBarrier barrier;
+  LeaseEpoch lease_epoch{};                 // Only this lease's holder takes part in the barrier.
+  std::optional<std::uint64_t> pause_us{};  // Set once that holder has reported kReleased.
+  bool is_aborted = false;
+  bool is_taken = false;  // After the release, a holder has reported the snapshot on every stripe.
+};
+
 struct VolumeRecord {
   std::string name;
   std::string tenant = api::kDefaultTenant;
@@ -333,6 +342,7 @@ struct VolumeRecord {
   std::vector<api::Label> labels;       // Sorted by key.
   // The stripes are being converted to this count, each by itself. See conversion.h.
   std::optional<std::uint32_t> pending_copy_count;
+  std::optional<PendingGroupRecord> pending_group;  // Only with is_snapshot_pending.
 
   bool is_assigned_to(std::string_view host_name) const {
     return std::ranges::count(host_names, host_name) > 0;
@@ -354,9 +364,14 @@ struct VolumeRecord {
   bool is_pending(SnapshotId snapshot_id) const {
     return is_snapshot_pending && snapshot_id == last_snapshot_id;
   }
-  // No snapshot up to the result is pending.
+  // Holders have taken all snapshots up to the result.
   SnapshotId get_last_complete_snapshot_id() const {
-    return static_cast<SnapshotId>(to_integer(last_snapshot_id) - (is_snapshot_pending ? 1 : 0));
+    const bool is_taken = !is_snapshot_pending || (pending_group && pending_group->is_taken);
+    return static_cast<SnapshotId>(to_integer(last_snapshot_id) - (is_taken ? 0 : 1));
+  }
+  void end_pending_snapshot() {
+    is_snapshot_pending = false;
+    pending_group.reset();
   }
   VolumeId get_family_id() const { return origin ? origin->family_id : volume_id; }
   Origin get_origin(const StripeRecord& stripe) const {
@@ -404,6 +419,13 @@ struct SnapshotStripe {
   std::uint64_t booked_block_count = 0;
 };
 
+struct GroupMembership {
+  SnapshotGroupId group_id{};
+  std::uint32_t member_index = 0;
+  std::uint32_t member_count = 0;
+  std::uint64_t pause_us = 0;  // How long the volume's holder withheld completions.
+};
+
 struct SnapshotRecord {
   VolumeId volume_id{};
   SnapshotId snapshot_id{};
@@ -412,6 +434,7 @@ struct SnapshotRecord {
   std::uint64_t creation_time_ms = 0;
   std::uint64_t size_bytes = 0;
   std::vector<SnapshotStripe> stripes;
+  std::optional<GroupMembership> group{};  // It stays when another member is deleted.
 };
 
 // Keeps enough identifiers that a request which was delayed behind its own retry is recognized.

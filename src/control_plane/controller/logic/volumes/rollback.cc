@@ -93,13 +93,12 @@ const SnapshotRecord& get_target_snapshot(const ClusterState& state,
                           to_integer(request.snapshot_id)));
 }
 
-}  // namespace
-
-Transaction plan_rollback(const Context& context, const api::RollbackRequest& request) {
+void add_rollback(const Context& context, const api::RollbackRequest& request, Placer& placer,
+                  Transaction& transaction) {
   const ClusterState& state = context.state;
   api::validate_name("request_id", request.request_id.value_or(""));
   const VolumeRecord& volume = get_rollback_volume(context, request);
-  if (volume.lineage && volume.lineage->rollback_request_id == request.request_id) return {};
+  if (volume.lineage && volume.lineage->rollback_request_id == request.request_id) return;
   check_rollback(volume, request);
   const SnapshotRecord& snapshot = get_target_snapshot(state, request);
   check_not_deleting(state, *state.find_volume(snapshot.volume_id));
@@ -115,7 +114,6 @@ Transaction plan_rollback(const Context& context, const api::RollbackRequest& re
   check_pending_resize(context, volume, successor);
   successor.lineage->base_ranges = list_base_ranges(state, *successor.origin);
   // The predecessor's space counts also if it is deleted, because nodes free it only later.
-  Placer placer(context);
   placer.refit_volume(volume, predecessor);
   const std::uint64_t granted_iops = volume.get_granted_allocation().reservation_iops;
   const bool is_increase_pending = granted_iops < volume.qos.reservation_iops;
@@ -127,18 +125,32 @@ Transaction plan_rollback(const Context& context, const api::RollbackRequest& re
     successor.interim_allocation->reservation_iops = granted_iops;
 
   // ClusterState needs the predecessor's new key first, as for a rename.
-  Transaction transaction;
   if (!predecessor.snapshot_ids.empty()) {
     check_name_unused(context, predecessor.name);
     predecessor.reissue_grants();
     transaction.push_back(state.make_write(std::move(predecessor)));
-  } else if (std::optional<Write> write = state.make_deleted_io_write(predecessor)) {
-    transaction.push_back(std::move(*write));
+  } else {
+    state.add_deleted_io(predecessor, transaction);
   }
   if (snapshot.volume_id != volume.volume_id) add_parent_condition(state, successor, transaction);
   transaction.push_back(state.make_write(std::move(successor)));
-  transaction.push_back(state.make_admission_write());
-  return state.add_releases(std::move(transaction));
+}
+
+}  // namespace
+
+Transaction plan_rollback(const Context& context, const api::RollbackRequest& request) {
+  return plan_joint_rollback(context, {&request, 1});
+}
+
+Transaction plan_joint_rollback(const Context& context,
+                                std::span<const api::RollbackRequest> requests) {
+  Transaction transaction;
+  Placer placer(context);
+  for (const api::RollbackRequest& request : requests)
+    add_rollback(context, request, placer, transaction);
+  if (transaction.empty()) return {};
+  transaction.push_back(context.state.make_admission_write());
+  return context.state.add_releases(std::move(transaction));
 }
 
 const VolumeRecord& get_rollback_volume(const Context& context,

@@ -11,6 +11,9 @@ namespace keel::controller {
 
 // `request` must have a request_id. The reply is describe_volume of get_rollback_volume.
 Transaction plan_rollback(const Context& context, const api::RollbackRequest& request);
+// Rolls back all volumes or none. The requests have one request_id, and name different volumes.
+Transaction plan_joint_rollback(const Context& context,
+                                std::span<const api::RollbackRequest> requests);
 // Returns the current volume of the request's snapshot. Throws Error with kNotFound.
 const VolumeRecord& get_rollback_volume(const Context& context,
                                         const api::RollbackRequest& request);

@@ -6,6 +6,7 @@
 #include "control_plane/controller/logic/access/tenants.h"
 #include "control_plane/controller/logic/placement/placement.h"
 #include "control_plane/controller/logic/volumes/clones.h"
+#include "control_plane/controller/logic/volumes/snapshot_groups.h"
 #include "control_plane/controller/logic/volumes/volumes.h"
 #include "keel/status.h"
 
@@ -13,23 +14,6 @@ namespace keel::controller {
 namespace {
 
 using api::SnapshotName;
-
-// Returns whether an earlier attempt of the request has created the snapshot.
-bool is_created(const Context& context, const std::string& name, const std::string& request_id) {
-  if (context.state.is_deleted_creation(context.tenant, request_id)) {
-    throw Error(StatusCode::kConflict,
-                fmt::format("snapshot \"{}\" was deleted, or the volume's holder did not take it "
-                            "within {} s; check `keel volume show`, then create it again",
-                            name, api::kSnapshotTimeout.count()));
-  }
-  const SnapshotRecord* snapshot = find_snapshot(context, name);
-  if (snapshot != nullptr && snapshot->create_request_id == request_id) return true;
-  if (snapshot == nullptr && context.state.find_volume(name, context.tenant) == nullptr)
-    return false;
-  throw Error(StatusCode::kConflict,
-              fmt::format("{} \"{}\" already exists; choose another name or delete it",
-                          snapshot != nullptr ? "snapshot" : "volume", name));
-}
 
 void check_creation(const ClusterState& state, const VolumeRecord& volume) {
   check_writable(volume);
@@ -39,13 +23,7 @@ void check_creation(const ClusterState& state, const VolumeRecord& volume) {
                 fmt::format("volume \"{}\" has its maximum of {} snapshots; delete one",
                             volume.name, kSnapshotCountMax));
   }
-  if (state.get_volume_totals().snapshot_count >= kClusterSnapshotCountMax) {
-    throw Error(StatusCode::kInsufficientCapacity,
-                fmt::format("the cluster has its maximum of {} snapshots; delete some",
-                            kClusterSnapshotCountMax));
-  }
   check_family_size(state, volume);
-  check_quota(state, volume.tenant, {.snapshot_count = 1});
   if (volume.is_snapshot_pending) {
     throw Error(
         StatusCode::kBusy,
@@ -101,29 +79,96 @@ void transfer_booking(const SnapshotRecord& deleted, SnapshotRecord& next, Volum
   }
 }
 
+void add_deletion(const ClusterState& state, const SnapshotRecord& snapshot,
+                  Transaction& transaction) {
+  check_no_reader(state, snapshot.volume_id, {&snapshot.snapshot_id, 1});
+  VolumeRecord volume = *state.find_volume(snapshot.volume_id);
+  if (transaction.empty()) {
+    transaction = state.make_deletion(DeletionKind::kSnapshot, get_record_key(snapshot),
+                                      volume.tenant, snapshot.create_request_id);
+  } else {
+    transaction.push_back(state.make_write(get_record_key(snapshot), std::monostate{}));
+  }
+  if (volume.is_pending(snapshot.snapshot_id)) {
+    volume.end_pending_snapshot();
+    for (StripeRecord& stripe : volume.stripes) stripe.grant_revision = kCommitRevision;
+  }
+  std::erase(volume.snapshot_ids, snapshot.snapshot_id);
+  for (std::size_t index = 0; index < volume.stripes.size(); ++index)
+    volume.stripes[index].snapshot_block_count -= snapshot.stripes[index].booked_block_count;
+  const ClusterState::SnapshotMap& snapshots = state.get_snapshots(snapshot.volume_id);
+  if (const auto entry = snapshots.upper_bound(snapshot.snapshot_id); entry != snapshots.end()) {
+    SnapshotRecord next = entry->second;
+    transfer_booking(snapshot, next, volume);
+    transaction.push_back(state.make_write(std::move(next)));
+  }
+  if (volume.is_predecessor() && volume.snapshot_ids.empty()) {
+    transaction.push_back(state.make_write(get_record_key(volume), std::monostate{}));
+    state.add_deleted_io(volume, transaction);
+  } else {
+    transaction.push_back(state.make_write(std::move(volume)));
+  }
+}
+
 }  // namespace
+
+bool is_snapshot_created(const Context& context, const api::CreateSnapshotRequest& request) {
+  const SnapshotName snapshot_name{request.volume_name, request.name};
+  api::validate_snapshot_name(snapshot_name);
+  api::validate_new_name("snapshot name", request.name);
+  api::validate_name("request_id", request.request_id.value_or(""));
+  context.get_volume(request.volume_name);
+  const std::string name = to_string(snapshot_name);
+  if (context.state.is_deleted_creation(context.tenant, *request.request_id)) {
+    throw Error(StatusCode::kConflict,
+                fmt::format("snapshot \"{}\" was deleted, or the volume's holder did not take it "
+                            "within {} s; check `keel volume show`, then create it again",
+                            name, api::kSnapshotTimeout.count()));
+  }
+  const SnapshotRecord* snapshot = find_snapshot(context, name);
+  if (snapshot != nullptr && snapshot->create_request_id == request.request_id) return true;
+  if (snapshot == nullptr && context.state.find_volume(name, context.tenant) == nullptr)
+    return false;
+  throw Error(StatusCode::kConflict,
+              fmt::format("{} \"{}\" already exists; choose another name or delete it",
+                          snapshot != nullptr ? "snapshot" : "volume", name));
+}
+
+void check_snapshot_limits(const Context& context, std::size_t added_count) {
+  if (context.state.get_volume_totals().snapshot_count + added_count > kClusterSnapshotCountMax) {
+    throw Error(StatusCode::kInsufficientCapacity,
+                fmt::format("the cluster has its maximum of {} snapshots; delete some",
+                            kClusterSnapshotCountMax));
+  }
+  check_quota(context.state, std::string{context.tenant}, {.snapshot_count = added_count});
+}
 
 Transaction plan_snapshot_creation(const Context& context,
                                    const api::CreateSnapshotRequest& request,
                                    std::uint64_t creation_time_ms) {
+  if (is_snapshot_created(context, request)) return {};
+  check_snapshot_limits(context, 1);
+  VolumeRecord volume = context.get_volume(request.volume_name);
+  Placer placer(context);
+  SnapshotRecord snapshot = start_snapshot(context, request, creation_time_ms, placer, volume);
   const ClusterState& state = context.state;
-  const SnapshotName name{request.volume_name, request.name};
-  api::validate_snapshot_name(name);
-  api::validate_new_name("snapshot name", name.name);
-  api::validate_name("request_id", request.request_id.value_or(""));
-  const VolumeRecord& previous = context.get_volume(name.volume_name);
-  if (is_created(context, to_string(name), *request.request_id)) return {};
-  check_creation(state, previous);
-  check_deletions_delivered(context, previous);
+  return {state.make_write(std::move(snapshot)), state.make_write(std::move(volume)),
+          state.make_admission_write()};
+}
 
-  VolumeRecord volume = previous;
+SnapshotRecord start_snapshot(const Context& context, const api::CreateSnapshotRequest& request,
+                              std::uint64_t creation_time_ms, Placer& placer,
+                              VolumeRecord& volume) {
+  const VolumeRecord& previous = *context.state.find_volume(volume.volume_id);
+  check_creation(context.state, previous);
+  check_deletions_delivered(context, previous);
   volume.last_snapshot_id = get_successor(volume.last_snapshot_id);
   volume.snapshot_ids.push_back(volume.last_snapshot_id);
   volume.is_snapshot_pending = true;
   SnapshotRecord snapshot{.volume_id = volume.volume_id,
                           .snapshot_id = volume.last_snapshot_id,
                           .name = request.name,
-                          .create_request_id = *request.request_id,
+                          .create_request_id = request.request_id.value(),
                           .creation_time_ms = creation_time_ms,
                           .size_bytes = volume.get_granted_allocation().size_bytes};
   // Only the holder's report tells how much of the volume is written.
@@ -134,9 +179,8 @@ Transaction plan_snapshot_creation(const Context& context,
     stripe.snapshot_block_count += block_count;
     stripe.grant_revision = kCommitRevision;
   }
-  Placer(context).admit_snapshot(previous, volume);
-  return {state.make_write(std::move(snapshot)), state.make_write(std::move(volume)),
-          state.make_admission_write()};
+  placer.admit_snapshot(previous, volume);
+  return snapshot;
 }
 
 Transaction plan_snapshot_deletion(const Context& context, VolumeId volume_id,
@@ -146,25 +190,15 @@ Transaction plan_snapshot_deletion(const Context& context, VolumeId volume_id,
   const auto entry = snapshots.find(snapshot_id);
   if (context.find_volume(volume_id) == nullptr || entry == snapshots.end()) return {};
   const SnapshotRecord& snapshot = entry->second;
-  check_no_reader(state, volume_id, {&snapshot_id, 1});
+  if (snapshot.group && state.find_volume(volume_id)->is_pending(snapshot_id))
+    return plan_joint_deletion(state, state.list_group_members(snapshot.group->group_id));
+  return plan_joint_deletion(state, std::array{&snapshot});
+}
 
-  VolumeRecord volume = *context.find_volume(volume_id);
-  Transaction transaction = state.make_deletion(DeletionKind::kSnapshot, get_record_key(snapshot),
-                                                volume.tenant, snapshot.create_request_id);
-  if (volume.is_pending(snapshot_id)) volume.is_snapshot_pending = false;
-  std::erase(volume.snapshot_ids, snapshot_id);
-  for (std::size_t index = 0; index < volume.stripes.size(); ++index)
-    volume.stripes[index].snapshot_block_count -= snapshot.stripes[index].booked_block_count;
-  if (const auto next_entry = std::next(entry); next_entry != snapshots.end()) {
-    SnapshotRecord next = next_entry->second;
-    transfer_booking(snapshot, next, volume);
-    transaction.push_back(state.make_write(std::move(next)));
-  }
-  if (volume.is_predecessor() && volume.snapshot_ids.empty()) {
-    std::ranges::move(state.make_deletion(volume), std::back_inserter(transaction));
-  } else {
-    transaction.push_back(state.make_write(std::move(volume)));
-  }
+Transaction plan_joint_deletion(const ClusterState& state,
+                                std::span<const SnapshotRecord* const> snapshots) {
+  Transaction transaction;
+  for (const SnapshotRecord* snapshot : snapshots) add_deletion(state, *snapshot, transaction);
   return state.add_releases(std::move(transaction));
 }
 
@@ -180,7 +214,9 @@ void complete_snapshot(const ClusterState& state, const wire::LeaseReport& repor
   const auto has_later_epoch = [&](const wire::StripeReport& stripe) {
     return get_epoch(stripe.snapshot.sequence) > report.lease_epoch;
   };
+  std::optional<PendingGroupRecord>& group = volume.pending_group;
   if (!volume.is_pending(report.get_complete_snapshot_id()) ||
+      (group && (!group->pause_us || group->is_taken)) ||
       std::ranges::any_of(report.stripes, has_later_epoch))
     return;
   const std::vector<SnapshotId>& ids = volume.snapshot_ids;
@@ -198,7 +234,12 @@ void complete_snapshot(const ClusterState& state, const wire::LeaseReport& repor
       stripe.booked_block_count = std::min(stripe.booked_block_count, summary.added_block_count);
     volume.stripes[index].snapshot_block_count += stripe.booked_block_count;
   }
-  volume.is_snapshot_pending = false;
+  if (group) {
+    group->is_taken = true;
+    snapshot.group.value().pause_us = *group->pause_us;
+  } else {
+    volume.end_pending_snapshot();
+  }
   transaction.push_back(state.make_write(std::move(snapshot)));
 }
 
@@ -276,6 +317,7 @@ api::SnapshotInfo describe_snapshot(const ClusterState& state, const SnapshotRec
   const std::string reader_name = to_string(SnapshotName{info.volume_name, snapshot.name});
   if (const VolumeRecord* reader = state.find_volume(reader_name, volume.tenant))
     info.holder = reader->lease.holder;
+  if (is_in_group(state, snapshot)) info.group_id = snapshot.group->group_id;
   return info;
 }
 

@@ -8,6 +8,8 @@
 
 namespace keel::controller {
 
+class Placer;
+
 inline constexpr std::size_t kClusterSnapshotCountMax = 500'000;
 // Volumes and snapshots that descend from one volume. A store counts up to 65,535 references to a
 // block, and each snapshot may also have a reader.
@@ -18,14 +20,28 @@ inline constexpr std::size_t kFamilySizeMax = 16'384;
 Transaction plan_snapshot_creation(const Context& context,
                                    const api::CreateSnapshotRequest& request,
                                    std::uint64_t creation_time_ms);
-// A snapshot that does not exist counts as deleted. A predecessor is deleted with its last one.
+// A snapshot that does not exist counts as deleted. A predecessor is deleted with its last one, and
+// a pending group with any.
 Transaction plan_snapshot_deletion(const Context& context, VolumeId volume_id,
                                    SnapshotId snapshot_id);
+// Deletes `snapshots`, which one request has created, in one transaction.
+Transaction plan_joint_deletion(const ClusterState& state,
+                                std::span<const SnapshotRecord* const> snapshots);
+
+// The steps of plan_snapshot_creation. The first returns whether an earlier attempt of `request`
+// has created the snapshot, and throws if `request` is invalid.
+bool is_snapshot_created(const Context& context, const api::CreateSnapshotRequest& request);
+// Throws Error with kInsufficientCapacity if the cluster or the tenant cannot have that many more.
+void check_snapshot_limits(const Context& context, std::size_t added_count);
+// Adds a pending snapshot to `volume` and to the bookings of `placer`, and returns it.
+SnapshotRecord start_snapshot(const Context& context, const api::CreateSnapshotRequest& request,
+                              std::uint64_t creation_time_ms, Placer& placer, VolumeRecord& volume);
+
 // Throws Error with kConflict if one of the volume's snapshots is attached.
 void check_snapshots_unused(const ClusterState& state, const VolumeRecord& volume);
 
 // If `report` has the pending snapshot on every stripe, updates `volume` and adds the snapshot's
-// write to `transaction`.
+// write to `transaction`. The member of a group stays pending.
 void complete_snapshot(const ClusterState& state, const wire::LeaseReport& report,
                        VolumeRecord& volume, Transaction& transaction);
 

@@ -110,31 +110,6 @@ const VolumeRecord* find_renamed_volume(const Context& context,
   return nullptr;
 }
 
-// Returns the volume that an earlier attempt of the request has created, or null.
-const VolumeRecord* find_created_volume(const Context& context,
-                                        const api::CreateVolumeRequest& request) {
-  api::validate_new_name("volume name", request.name);
-  api::validate_name("request_id", request.request_id.value_or(""));
-  if (context.state.is_deleted_creation(context.tenant, *request.request_id)) {
-    if (const VolumeRecord* volume = find_renamed_volume(context, *request.request_id))
-      return volume;
-    throw Error(
-        StatusCode::kConflict,
-        fmt::format(
-            "request_id \"{}\" created a volume that has since been deleted; use a new request_id",
-            *request.request_id));
-  }
-  if (find_snapshot(context, request.name) != nullptr) {
-    throw Error(StatusCode::kConflict,
-                fmt::format("\"{}\" is the name of a snapshot; choose another name", request.name));
-  }
-  const VolumeRecord* volume = context.find_volume(request.name);
-  if (volume == nullptr || volume->create_request_id == request.request_id) return volume;
-  throw Error(
-      StatusCode::kConflict,
-      fmt::format("volume \"{}\" already exists; choose another name or delete it", request.name));
-}
-
 // Returns the record of a new volume, which the placer and its tenant's `increase` then include.
 // `planned_count` volumes are admitted already, but not in the state.
 VolumeRecord admit_volume(const Context& context, const api::CreateVolumeRequest& request,
@@ -164,6 +139,30 @@ const VolumeRecord& select_volume(const Context& context, std::string_view name,
   throw Error(StatusCode::kNotFound,
               fmt::format("the volume with volume_id={} does not exist; see `keel volume list`",
                           api::format_volume_id(*volume_id)));
+}
+
+const VolumeRecord* find_created_volume(const Context& context,
+                                        const api::CreateVolumeRequest& request) {
+  api::validate_new_name("volume name", request.name);
+  api::validate_name("request_id", request.request_id.value_or(""));
+  if (context.state.is_deleted_creation(context.tenant, *request.request_id)) {
+    if (const VolumeRecord* volume = find_renamed_volume(context, *request.request_id))
+      return volume;
+    throw Error(
+        StatusCode::kConflict,
+        fmt::format(
+            "request_id \"{}\" created a volume that has since been deleted; use a new request_id",
+            *request.request_id));
+  }
+  if (find_snapshot(context, request.name) != nullptr) {
+    throw Error(StatusCode::kConflict,
+                fmt::format("\"{}\" is the name of a snapshot; choose another name", request.name));
+  }
+  const VolumeRecord* volume = context.find_volume(request.name);
+  if (volume == nullptr || volume->create_request_id == request.request_id) return volume;
+  throw Error(
+      StatusCode::kConflict,
+      fmt::format("volume \"{}\" already exists; choose another name or delete it", request.name));
 }
 
 Transaction plan_creations(const Context& context, std::span<Creation* const> creations) {
@@ -208,6 +207,22 @@ Transaction plan_create(const Context& context, const api::CreateVolumeRequest& 
   Creation creation{request, std::string{context.tenant}};
   Transaction transaction = plan_creations(context, std::array{&creation});
   if (creation.refusal) throw Error(*creation.refusal);
+  return transaction;
+}
+
+Transaction plan_joint_creation(const Context& context,
+                                std::span<const api::CreateVolumeRequest> requests) {
+  Transaction transaction;
+  Placer placer(context);
+  api::TenantUsage increase;
+  for (const api::CreateVolumeRequest& request : requests) {
+    if (find_created_volume(context, request) != nullptr) continue;
+    VolumeRecord volume = admit_volume(
+        context, request, [&]() -> Placer& { return placer; }, increase, increase.volume_count);
+    if (volume.origin) add_parent_condition(context.state, volume, transaction);
+    transaction.push_back(context.state.make_write(std::move(volume)));
+  }
+  if (!transaction.empty()) transaction.push_back(context.state.make_admission_write());
   return transaction;
 }
 

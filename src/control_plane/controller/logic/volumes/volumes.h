@@ -33,6 +33,14 @@ Transaction plan_creations(const Context& context, std::span<Creation* const> cr
 // Plans one creation, and throws its refusal.
 Transaction plan_create(const Context& context, const api::CreateVolumeRequest& request);
 
+// Creates all volumes or none, and throws the first refusal. The names must differ.
+Transaction plan_joint_creation(const Context& context,
+                                std::span<const api::CreateVolumeRequest> requests);
+// Returns the volume that an earlier attempt of the request has created, or null. Throws Error if
+// the name is invalid or in use.
+const VolumeRecord* find_created_volume(const Context& context,
+                                        const api::CreateVolumeRequest& request);
+
 // Throws the creation's refusal. The count is an estimate, because placement is random.
 api::CreationPreview preview_creation(const Context& context, api::CreateVolumeRequest request);
 

@@ -1,0 +1,1 @@
+../cluster/dependent_writes.py

@@ -1,0 +1,142 @@
+"""Takes group snapshots under writes that depend on each other across two hosts."""
+
+import collections
+import contextlib
+import itertools
+import json
+import random
+import threading
+
+import nbd
+
+from dependent_writes import WriteChain, check_numbers, connect, read_numbers, write_number
+from harness import wait_until
+from nemesis import log_event
+from promises import Promise, check_promise
+
+GROUP_COUNT_MAX = 2
+WRITTEN_NAMES = ["group-0", "group-1"]  # Each is attached on the host with its index.
+VOLUME_NAMES = [*WRITTEN_NAMES, "group-detached"]
+
+
+class GroupWorkload:
+    """It has the interface of SnapshotWorkload, and writes only during an operation."""
+
+    def __init__(self, cluster, history_path, seed, copy_count):
+        self.cluster = cluster
+        self.history_path = history_path
+        self.generator = random.Random(f"{seed}/groups")
+        self.numbers = itertools.count()
+        self.groups = {}  # By name: the bounds of the last write, which its first check narrows.
+        self.handles = {}  # By host.
+        self.operation_lock = threading.Lock()
+        self.operation_counts = collections.Counter()
+        self.check_count = 0
+        for name in VOLUME_NAMES:
+            cluster.create_volume(name, "1MiB", stripes=2, reservation_iops=0, copies=copy_count)
+        self.chain = WriteChain([self.make_writer(host) for host in range(len(WRITTEN_NAMES))])
+
+    def make_writer(self, host):
+        def try_write(offset, number):
+            try:
+                if host not in self.handles:
+                    self.handles[host] = connect(self.attach_volume(host))
+                write_number(self.handles[host], offset, number)
+            except nbd.Error:
+                self.handles.pop(host, None)
+            return host in self.handles
+        return lambda offset, number: wait_until(
+            lambda: try_write(offset, number), f"write {number} of the chain succeeds")
+
+    def attach_volume(self, host):
+        return self.cluster.attach_volume(WRITTEN_NAMES[host], host=host)
+
+    def record_event(self, **fields):
+        with self.history_path.open("a") as history:
+            print(json.dumps(fields), file=history)
+
+    def query_json(self, *arguments):
+        return json.loads(self.cluster.repeat_keel(*arguments, "--json"))
+
+    def run_operations(self, stop_event, interval_seconds):
+        while not stop_event.wait(self.generator.expovariate(1 / interval_seconds)):
+            with self.operation_lock:
+                self.create_group()
+                if len(self.groups) > GROUP_COUNT_MAX:
+                    self.delete_group(self.generator.choice(list(self.groups)))
+
+    def create_group(self):
+        name = str(next(self.numbers))
+        log_event("        create_group", name)
+        with self.chain.run_in_background():
+            number_min = self.chain.acknowledged_number
+            result = self.cluster.try_keel("snapshot", "create-group", name, *VOLUME_NAMES)
+            # The command's outcome may be unknown.
+            wait_until(lambda: not any(group["is_pending"] for group in self.list_groups()),
+                       f"group {name} is complete or has failed")
+            is_complete = any(group["name"] == name and not group["is_pending"]
+                              for group in self.list_groups())
+            number_max = self.chain.acknowledged_number + 1
+        self.record_event(group=name, is_complete=is_complete, number_min=number_min,
+                          number_max=number_max, error=result.stderr)
+        self.operation_counts["create_group" if is_complete else "fail_group"] += 1
+        with check_promise(Promise.GROUPS):
+            assert is_complete or result.returncode != 0, f"the confirmed group {name} is absent"
+            self.check_membership()
+        if is_complete:
+            self.groups[name] = number_min, number_max
+            self.check_group(name)
+
+    def list_groups(self):
+        return self.query_json("snapshot", "list-groups", VOLUME_NAMES[0])
+
+    def list_snapshots(self):
+        return [snapshot for name in VOLUME_NAMES
+                for snapshot in self.query_json("snapshot", "list", name)]
+
+    def check_membership(self):
+        """A snapshot has a group_id only while all members of its group exist."""
+        for snapshot in self.list_snapshots():
+            assert "group_id" in snapshot, f"a partial group has left {snapshot}"
+
+    def read_snapshot(self, name):
+        def try_read():
+            with contextlib.suppress(nbd.Error):
+                return read_numbers(self.cluster.attach_volume(name))
+        numbers = wait_until(try_read, f"{name} is read")
+        self.cluster.repeat_keel("snapshot", "detach", name, "--force",
+                                 final_error="is not attached")
+        return numbers
+
+    def check_group(self, name):
+        numbers = [self.read_snapshot(f"{volume_name}@{name}") for volume_name in WRITTEN_NAMES]
+        self.record_event(group=name, numbers=numbers)
+        with check_promise(Promise.GROUPS):
+            check_numbers(numbers, *self.groups[name])
+        self.groups[name] = (max(map(max, numbers)),) * 2
+        self.check_count += 1
+
+    def delete_group(self, name):
+        self.check_group(name)
+        self.cluster.repeat_keel("snapshot", "delete-group", name, final_error="does not exist")
+        del self.groups[name]
+        self.operation_counts["delete_group"] += 1
+
+    def check_copies(self):
+        for name in self.groups:
+            self.check_group(name)
+
+    def has_predecessor(self):
+        return False
+
+    @contextlib.contextmanager
+    def suspend_for_restore(self):
+        """Yields the number of attached volumes. The backup has no group."""
+        with self.operation_lock:
+            yield len([self.attach_volume(host) for host in range(len(WRITTEN_NAMES))])
+            with check_promise(Promise.GROUPS):
+                assert not self.list_groups(), "the restore has a group that the backup lacks"
+            self.groups.clear()
+            for snapshot in self.list_snapshots():
+                self.cluster.repeat_keel("snapshot", "delete", snapshot["volume_name"],
+                                         snapshot["name"], final_error="does not exist")
