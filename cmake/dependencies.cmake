@@ -23,15 +23,6 @@ pkg_check_modules(xdp REQUIRED IMPORTED_TARGET libxdp)
 find_program(KEEL_BPF_COMPILER clang REQUIRED)
 find_program(KEEL_PROTOBUF_COMPILER protoc REQUIRED)
 
-# The packets' AES-GMAC. ipsec-mb exists only for x86-64, and has no pkg-config file.
-add_library(keel_gmac_library INTERFACE)
-if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64 AND CMAKE_SIZEOF_VOID_P EQUAL 8)
-  find_library(ipsec_mb_library IPSec_MB REQUIRED)
-  target_link_libraries(keel_gmac_library INTERFACE ${ipsec_mb_library})
-else()
-  target_link_libraries(keel_gmac_library INTERFACE PkgConfig::gcrypt)
-endif()
-
 if(BUILD_TESTING)
   find_package(GTest REQUIRED)
   include(GoogleTest)

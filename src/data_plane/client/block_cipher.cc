@@ -7,6 +7,7 @@
 #include "common/base/assert.h"
 #include "common/base/geometry.h"
 #include "common/base/prefetch.h"
+#include "data_plane/rpc/packet_key.h"
 
 namespace keel::client {
 namespace {
@@ -15,18 +16,13 @@ namespace {
 constexpr std::size_t kHandleBytes = 3 << 10;
 
 gcry_cipher_hd_t open_cipher() {
-  initialize_cipher_library();
+  rpc::initialize_cipher_library();
   gcry_cipher_hd_t handle = nullptr;
   KEEL_ASSERT(gcry_cipher_open(&handle, GCRY_CIPHER_AES256, GCRY_CIPHER_MODE_XTS, 0) == 0);
   return handle;
 }
 
 }  // namespace
-
-void initialize_cipher_library() {
-  static const char* const version = gcry_check_version(nullptr);
-  KEEL_ASSERT(version != nullptr);
-}
 
 BlockCipher::BlockCipher(const wire::VolumeKey& key) : handle_(open_cipher(), gcry_cipher_close) {
   KEEL_ASSERT(gcry_cipher_setkey(handle_.get(), key.data(), key.size()) == 0);

@@ -10,10 +10,6 @@ struct gcry_cipher_handle;
 
 namespace keel::client {
 
-// The first call or the first BlockCipher opens files, and libgcrypt aborts if that fails. So call
-// it before clients can exhaust the file descriptors. Thread-safe.
-void initialize_cipher_library();
-
 // AES-256-XTS with one block as the data unit and its index in the volume as the tweak, so that
 // neither the network nor a node sees plaintext. Source and destination are one block each, and
 // may be the same.

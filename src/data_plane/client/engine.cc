@@ -95,7 +95,6 @@ class PollingEngine final : public Engine {
 }  // namespace
 
 std::unique_ptr<Engine> create_engine(io::Network& network, const EngineOptions& options) {
-  initialize_cipher_library();
   return std::make_unique<PollingEngine>(network, options);
 }
 

@@ -22,7 +22,7 @@ Path Client::get_udp_path(const Endpoint& server) {
   return {port, server};
 }
 
-void Client::on_packet(const PacketHeader& header, Bytes packet, const Path& source) {
+void Client::on_packet(const PacketHeader& header, MutableBytes packet, const Path& source) {
   if (auto* const connection = find_connection(header.connection_id)) {
     static_cast<ClientConnection*>(connection)->handle_packet(header, packet, source);
   } else {

@@ -77,7 +77,8 @@ void ClientConnection::report_violation() {
   reset();
 }
 
-void ClientConnection::handle_packet(const PacketHeader& header, Bytes packet, const Path& source) {
+void ClientConnection::handle_packet(const PacketHeader& header, MutableBytes packet,
+                                     const Path& source) {
   if (is_reset_due_) return;
   const Bytes body = packet.subspan(sizeof(header));
   if (header.type == PacketType::kRefusal) return handle_refusal(body);
@@ -154,6 +155,7 @@ void ClientConnection::complete_header(PacketHeader& header) {
 
 void ClientConnection::on_sweep() {
   if (!is_established_ || timeout_count_ > 0) return;
+  if (is_key_exhausted()) return reset();
   // A connection that the server ends at once, for example for lack of a proof, keeps backing off.
   if (get_time() >= hello_time_ + kSweepInterval) reconnect_backoff_.reset();
   recent_silence_count_ /= 2;
@@ -217,7 +219,7 @@ void ClientConnection::handle_refusal(Bytes body) {
   }
 }
 
-void ClientConnection::handle_welcome(Bytes packet, const Path& source) {
+void ClientConnection::handle_welcome(MutableBytes packet, const Path& source) {
   Statistics& statistics = client_.statistics_;
   Greeting welcome;
   if (Bytes body = packet.subspan(sizeof(PacketHeader));
@@ -226,12 +228,12 @@ void ClientConnection::handle_welcome(Bytes packet, const Path& source) {
     return;
   }
   if (is_established_) {
-    ++(get_key().verify_tag(packet, Role::kServer, 0) ? statistics.replayed_packet_count
-                                                      : statistics.forged_packet_count);
+    ++(get_key().open_packet(packet, Role::kServer, 0) ? statistics.replayed_packet_count
+                                                       : statistics.forged_packet_count);
     return;
   }
   const auto session = client_.key_exchange_.derive_session(Role::kClient, hello_, welcome);
-  if (!session || !PacketKey{session->secret}.verify_tag(packet, Role::kServer, 0)) {
+  if (!session || !PacketKey{session->secret}.open_packet(packet, Role::kServer, 0)) {
     ++statistics.forged_packet_count;
     return;
   }

@@ -77,7 +77,7 @@ class ClientConnection final : public Connection {
  private:
   friend class Client;
 
-  void handle_packet(const PacketHeader& header, Bytes packet, const Path& source);
+  void handle_packet(const PacketHeader& header, MutableBytes packet, const Path& source);
   void on_message(const Message& message) override;
   void on_arrival(const Arrival& arrival) override;
   void on_missing_packets(std::uint32_t packet_count) override;
@@ -90,7 +90,7 @@ class ClientConnection final : public Connection {
   void start_handshake(Duration delay);
   void send_hello();
   void handle_refusal(Bytes body);
-  void handle_welcome(Bytes packet, const Path& source);
+  void handle_welcome(MutableBytes packet, const Path& source);
   void handle_unknown_connection(Bytes body);
   void disconnect();
 

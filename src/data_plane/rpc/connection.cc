@@ -56,13 +56,14 @@ void Connection::end_session() {
   id_ = multiplexer_.add_connection(*this);
 }
 
-ReceiveResult Connection::receive_packet(const PacketHeader& header, Bytes packet,
+ReceiveResult Connection::receive_packet(const PacketHeader& header, MutableBytes packet,
                                          const Path& source) {
   Statistics& statistics = multiplexer_.statistics_;
   sender_.prefetch_sent_message();
   const std::uint64_t number = expand_number(header.number, received_packets_.get_end());
   const Role peer_role = role_ == Role::kClient ? Role::kServer : Role::kClient;
-  if (packet.size() < sizeof(header) + sizeof(Tag) || !key_.verify_tag(packet, peer_role, number)) {
+  if (packet.size() < sizeof(header) + sizeof(Tag) ||
+      !key_.open_packet(packet, peer_role, number)) {
     ++statistics.forged_packet_count;
     return ReceiveResult::kForged;
   }
@@ -131,6 +132,7 @@ bool Connection::read_acknowledgment(const PacketHeader& header, Bytes& body,
 MessageId Connection::send_message(HeadParts head, const Buffer& data, const SendOptions& options,
                                    Duration slack) {
   const bool is_first_unsent = sender_.get_unsent_bulk_bytes() == 0 && !sender_.has_prompt_output();
+  if (is_first_unsent) PacketKey::prefetch_state(key_.get_state_address());
   const MessageId id = sender_.add_message(head, data, options);
   if (slack > Duration{} && (is_first_unsent || waits_for_slack_)) {
     cold_->slack = is_first_unsent ? slack : std::min(slack, cold_->slack);
@@ -197,9 +199,10 @@ std::size_t Connection::send_packets(bool includes_bulk) {
     if (index == 0 && has_missing_packets())
       write_ack_ranges(received_packets_.get_ranges_after_losses(), header, space);
     is_ack_due_ = has_unacknowledged_input_ = false;
+    DeferredCopies copies;
     space = space.subspan(
-        sender_.write_fragments(space, admits_bulk, next_packet_number_, header.flags));
-    finish_packet(header, buffer.first(packet_bytes_ - space.size()), *path_.port);
+        sender_.write_fragments(space, admits_bulk, next_packet_number_, header.flags, copies));
+    finish_packet(header, buffer.first(packet_bytes_ - space.size()), *path_.port, copies);
     byte_count += header.packet_bytes;
   }
   // The rest of the newest messages starts the next batch.
@@ -252,12 +255,13 @@ void Connection::write_ack_ranges(std::span<const NumberSet::Range> ranges, Pack
   }
 }
 
-Tag Connection::finish_packet(PacketHeader& header, MutableBytes packet, io::PacketPort& port) {
+Tag Connection::finish_packet(PacketHeader& header, MutableBytes packet, io::PacketPort& port,
+                              const DeferredCopies& copies) {
   header.packet_bytes = packet.size();
   complete_header(header);
   MutableBytes front = packet;
   put_object(front, header);
-  const Tag tag = key_.write_tag(packet, role_, next_packet_number_++);
+  const Tag tag = key_.seal_packet(packet, role_, next_packet_number_++, copies);
   port.queue_packet(packet.size());
   ++multiplexer_.statistics_.sent_packet_count;
   multiplexer_.schedule_flush();

@@ -10,10 +10,11 @@ enum class ReceiveResult { kAccepted, kForged, kReplayed, kViolation };
 
 // What both ends of a connection do alike: they authenticate and number packets, acknowledge them,
 // and fill them with the fragments of messages.
-class Connection : private MessageReceiver::Sink, public ListNode<OutputTag> {
+class alignas(kCacheLineBytes) Connection : private MessageReceiver::Sink,
+                                            public ListNode<OutputTag> {
  public:
-  // A lone exchange touches this much of a ClientConnection or a ServerConnection.
-  static constexpr std::size_t kHotBytes = 1024 + 11 * 64;
+  // A lone exchange touches this much of a ClientConnection or a ServerConnection, and its key.
+  static constexpr std::size_t kHotBytes = 11 * kCacheLineBytes;
 
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
@@ -44,7 +45,7 @@ class Connection : private MessageReceiver::Sink, public ListNode<OutputTag> {
   void end_session();
 
   // Counts every result but kAccepted.
-  ReceiveResult receive_packet(const PacketHeader& header, Bytes packet, const Path& source);
+  ReceiveResult receive_packet(const PacketHeader& header, MutableBytes packet, const Path& source);
   // The message waits for up to `slack`, which replaces that of `options`.
   MessageId send_message(HeadParts head, const Buffer& data, const SendOptions& options,
                          Duration slack);
@@ -56,7 +57,11 @@ class Connection : private MessageReceiver::Sink, public ListNode<OutputTag> {
   void schedule_output();
 
   TimePoint get_time() const { return multiplexer_.get_time(); }
-  const PacketKey& get_key() const { return key_; }
+  PacketKey& get_key() { return key_; }
+  // Half of the key's limit leaves days to replace it.
+  bool is_key_exhausted() const {
+    return next_packet_number_ + received_packets_.get_end() >= PacketKey::kPacketCountMax / 2;
+  }
   bool has_unacknowledged_input() const { return has_unacknowledged_input_; }
   bool has_missing_packets() const { return !received_packets_.get_ranges().empty(); }
   std::uint64_t get_held_bytes() const {
@@ -102,20 +107,21 @@ class Connection : private MessageReceiver::Sink, public ListNode<OutputTag> {
   PacketHeader start_header(PacketType type);
   static void write_ack_ranges(std::span<const NumberSet::Range> ranges, PacketHeader& header,
                                MutableBytes& space);
-  Tag finish_packet(PacketHeader& header, MutableBytes packet, io::PacketPort& port);
+  Tag finish_packet(PacketHeader& header, MutableBytes packet, io::PacketPort& port,
+                    const DeferredCopies& copies = {});
 
   const Role role_;
   bool is_ack_due_ = false;
   bool has_unacknowledged_input_ = false;
   bool waits_for_slack_ = false;  // All unsent messages have slack, and none has used it up.
   OutputClass output_class_ = OutputClass::kPrompt;  // Of the list that the connection is in.
+  PacketKey key_;
   std::uint32_t id_;
   std::uint32_t peer_id_ = 0;
   std::uint64_t next_packet_number_ = kFirstNumber;
   ReplayWindow received_packets_;
   MessageReceiver receiver_;
   const std::unique_ptr<ColdState> cold_;
-  PacketKey key_;
 };
 
 }  // namespace keel::rpc

@@ -22,7 +22,8 @@ void MessageSender::clear() {
 MessageId MessageSender::add_message(HeadParts head, const Buffer& data,
                                      const SendOptions& options) {
   OutgoingMessage& message = pools_.messages.create();
-  for (const Bytes part : head) message.head.insert(message.head.end(), part.begin(), part.end());
+  for (const Bytes part : head)
+    message.head.insert(message.head.end(), part.data(), part.data() + part.size());
   KEEL_ASSERT(!message.head.empty() && message.head.size() <= kHeadBytesMax);
   message.id = {options.urgency, next_numbers_[static_cast<std::size_t>(options.urgency)]++};
   last_message_ = &message;
@@ -56,7 +57,8 @@ void MessageSender::promote_predecessors(MessageId predecessor) {
 }
 
 std::size_t MessageSender::write_fragments(MutableBytes space, bool admits_bulk,
-                                           std::uint64_t packet_number, std::uint8_t& flags) {
+                                           std::uint64_t packet_number, std::uint8_t& flags,
+                                           DeferredCopies& copies) {
   const std::size_t space_bytes = space.size();
   const std::uint32_t previous_bulk_bytes = bulk_bytes_in_flight_;
   while (has_prompt_output() || (admits_bulk && unsent_bulk_bytes_ > 0)) {
@@ -71,7 +73,7 @@ std::size_t MessageSender::write_fragments(MutableBytes space, bool admits_bulk,
             ? take_lost_fragment(length_bytes_max)
             : take_new_fragment(prompt_queue_.empty() ? bulk_queue_ : prompt_queue_,
                                 length_bytes_max);
-    write_fragment(space, fragment);
+    write_fragment(space, fragment, copies);
     fragment.packet_number = packet_number;
     fragment.end_in_packet_bytes = space_bytes - space.size();
     sent_fragments_.push_back(fragment);
@@ -119,7 +121,8 @@ MessageSender::SentFragment& MessageSender::take_new_fragment(IntrusiveList<Outg
   return fragment;
 }
 
-void MessageSender::write_fragment(MutableBytes& space, const SentFragment& fragment) {
+void MessageSender::write_fragment(MutableBytes& space, const SentFragment& fragment,
+                                   DeferredCopies& copies) {
   const OutgoingMessage& message = *fragment.message;
   FragmentHeader header{
       .message_number = static_cast<std::uint32_t>(message.id.get_number()),
@@ -135,7 +138,11 @@ void MessageSender::write_fragment(MutableBytes& space, const SentFragment& frag
   put_object(space, header);
   for_each_part(header, Bytes{message.head.data(), message.head.size()},
                 Bytes{message.data.get_bytes()}, [&](Bytes part) {
-                  std::memcpy(space.data(), part.data(), part.size());
+                  if (part.size() >= DeferredCopy::kBytesMin) {
+                    copies.push_back({part, space.data()});
+                  } else {
+                    std::memcpy(space.data(), part.data(), part.size());
+                  }
                   space = space.subspan(part.size());
                 });
 }

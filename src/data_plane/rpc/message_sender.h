@@ -9,7 +9,7 @@
 #include "common/base/prefetch.h"
 #include "data_plane/rpc/message.h"
 #include "data_plane/rpc/number_set.h"
-#include "data_plane/rpc/packet.h"
+#include "data_plane/rpc/packet_key.h"
 
 namespace keel::rpc {
 
@@ -78,8 +78,9 @@ class MessageSender {
 
   // Fills `space` as far as there is output, and returns the bytes used. It sets the `flags` of the
   // packet's header that concern the window, which only the caller enforces, by `admits_bulk`.
+  // Large parts are only added to `copies`.
   std::size_t write_fragments(MutableBytes space, bool admits_bulk, std::uint64_t packet_number,
-                              std::uint8_t& flags);
+                              std::uint8_t& flags, DeferredCopies& copies);
 
   // See PacketHeader::tracked_from.
   std::uint64_t get_tracked_from(std::uint64_t next_packet_number) const {
@@ -105,7 +106,8 @@ class MessageSender {
   SentFragment& take_lost_fragment(std::size_t length_bytes_max);
   SentFragment& take_new_fragment(IntrusiveList<OutgoingMessage>& queue,
                                   std::size_t length_bytes_max);
-  static void write_fragment(MutableBytes& space, const SentFragment& fragment);
+  static void write_fragment(MutableBytes& space, const SentFragment& fragment,
+                             DeferredCopies& copies);
   void release_fragment(SentFragment& fragment);
   void release_bytes(OutgoingMessage& message, std::uint32_t byte_count);
 

@@ -49,6 +49,7 @@ Multiplexer::Multiplexer(CoreScheduler& scheduler, BufferPool& buffers,
       key_exchange_(offer),
       stream_port_(*stream_port),
       receiver_pools_{.buffers = buffers} {
+  initialize_cipher_library();
   add_port(std::move(stream_port));
 }
 
@@ -70,10 +71,12 @@ std::uint32_t Multiplexer::add_connection(Connection& connection) {
     KEEL_ASSERT(connections_.size() < kConnectionCountMax);
     free_indexes_.push_back(connections_.size());
     connections_.emplace_back();
+    key_addresses_.emplace_back();
   }
   const std::uint32_t index = free_indexes_.back();
   free_indexes_.pop_back();
   connections_[index] = &connection;
+  key_addresses_[index] = connection.key_.get_state_address();
   get_timers().schedule(sweep_timer_, get_time() + kSweepInterval);
   std::uint32_t random_bits = 0;
   draw_secret_bytes(std::as_writable_bytes(std::span{&random_bits, 1}));
@@ -93,7 +96,7 @@ Connection* Multiplexer::find_connection(std::uint32_t connection_id) const {
 
 void Multiplexer::send_handshake_packet(const Path& path, PacketType type,
                                         std::uint32_t connection_id, Bytes body,
-                                        std::size_t packet_bytes, const PacketKey* key) {
+                                        std::size_t packet_bytes, PacketKey* key) {
   const MutableBytes packet = path.port->start_packet(path.peer, packet_bytes).first(packet_bytes);
   std::ranges::fill(packet, std::byte{});
   MutableBytes space = packet;
@@ -101,7 +104,7 @@ void Multiplexer::send_handshake_packet(const Path& path, PacketType type,
                                  .packet_bytes = static_cast<std::uint16_t>(packet_bytes),
                                  .connection_id = connection_id});
   std::ranges::copy(body, space.begin());
-  if (key != nullptr) key->write_tag(packet, Role::kServer, 0);
+  if (key != nullptr) key->seal_packet(packet, Role::kServer, 0);
   path.port->queue_packet(packet_bytes);
   ++statistics_.sent_packet_count;
   schedule_flush();
@@ -133,6 +136,7 @@ Duration Multiplexer::receive_packets(Port& port) {
     if (index != std::exchange(previous_index, index) && index < connections_.size() &&
         connections_[index] != nullptr) {
       connections_[index]->prefetch();
+      PacketKey::prefetch_state(key_addresses_[index]);
     }
   }
 

@@ -67,13 +67,13 @@ class Multiplexer {
   // Sends a packet of `packet_bytes` that belongs to no established connection: `body`, zeros and,
   // if there is a `key`, a server's tag.
   void send_handshake_packet(const Path& path, PacketType type, std::uint32_t connection_id,
-                             Bytes body, std::size_t packet_bytes, const PacketKey* key = nullptr);
+                             Bytes body, std::size_t packet_bytes, PacketKey* key = nullptr);
   // Has the send job run, which also flushes the packets that have been queued outside it.
   void schedule_flush();
   void flush_ports();
 
   // The size of `packet` is that in its header.
-  virtual void on_packet(const PacketHeader& header, Bytes packet, const Path& source) = 0;
+  virtual void on_packet(const PacketHeader& header, MutableBytes packet, const Path& source) = 0;
 
   qos::CoreScheduler& scheduler_;
   Statistics statistics_;
@@ -108,6 +108,7 @@ class Multiplexer {
   MessageReceiver::Pools receiver_pools_;
   std::list<Port> ports_;
   std::vector<Connection*> connections_;
+  std::vector<const void*> key_addresses_;  // Of connections_, for prefetching.
   std::vector<std::uint16_t> free_indexes_;
   std::array<OutputList, 3> output_lists_;  // By OutputClass.
   bool is_in_job_ = false;  // The job sends the prompt output and flushes before it ends.

@@ -77,7 +77,7 @@ struct PacketHeader {
 };
 static_assert(Packed<PacketHeader> && sizeof(PacketHeader) == 28);
 
-// AES-GMAC of all the bytes of a packet that precede it.
+// Authenticates all the bytes of a packet that precede it. See PacketKey.
 using Tag = std::array<std::uint8_t, 16>;
 
 // Acknowledges the packets from `begin` up to, but excluding, `end`. Ranges ascend, and the packets

@@ -154,7 +154,7 @@ void Server::set_status(std::uint16_t status) {
   }
 }
 
-void Server::on_packet(const PacketHeader& header, Bytes packet, const Path& source) {
+void Server::on_packet(const PacketHeader& header, MutableBytes packet, const Path& source) {
   if (header.type == PacketType::kHello) return handle_hello(packet, source);
   auto* const connection = static_cast<ServerConnection*>(find_connection(header.connection_id));
   if (connection == nullptr || connection->is_closed_) {

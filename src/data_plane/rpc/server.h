@@ -110,7 +110,7 @@ class Server final : public Multiplexer {
          std::unique_ptr<io::Listener>& listener, const Options& options,
          HandlerFactory create_handler);
 
-  void on_packet(const PacketHeader& header, Bytes packet, const Path& source) override;
+  void on_packet(const PacketHeader& header, MutableBytes packet, const Path& source) override;
   void handle_hello(Bytes packet, const Path& source);
   // Returns zero if a handshake may start now, or else when its client should try again.
   Duration admit_handshake();

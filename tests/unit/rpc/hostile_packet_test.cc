@@ -192,6 +192,22 @@ TEST_F(HostilePacketTest, ReplyWithoutARequestEndsTheConnection) {
   EXPECT_EQ(victim.disconnect_count, 1);
 }
 
+TEST_F(HostilePacketTest, ClientReplacesAKeyBeforeItsLimit) {
+  RawPeer server{world, HostId{3}, Role::kServer};
+  Caller client{core, simulation::SimulatedNetwork::get_endpoint(HostId{3}, EchoServer::kPort)};
+  ASSERT_TRUE(server.accept() && client.wait_until_established());
+  constexpr std::uint32_t kStepPacketCount = 1 << 30;
+  std::uint64_t packet_count = 0;
+  while (client.disconnect_count == 0 && packet_count < PacketKey::kPacketCountMax) {
+    server.skip_numbers(kStepPacketCount);
+    packet_count += kStepPacketCount;
+    server.send_packet(server.make_header(), {});
+    world.loop.run_for(kSweepInterval);
+  }
+  EXPECT_GT(packet_count, PacketKey::kPacketCountMax / 4);
+  EXPECT_LT(packet_count, PacketKey::kPacketCountMax);
+}
+
 class ServerLimitTest : public RpcFixture {
  protected:
   static constexpr std::uint64_t kHeldBytesMax = 4 << 20;

@@ -28,30 +28,62 @@ TEST(NumberSetTest, EqualsASetOfNumbers) {
   }
 }
 
-// Hosts of different architectures compute it with different libraries.
-TEST(PacketKeyTest, TagIsTheStandardGmac) {
+// OpenSSL's result for a packet whose first `clear_bytes` are associated data.
+std::vector<std::byte> seal_with_openssl(std::vector<std::byte> packet, int clear_bytes,
+                                         const PacketKey::Secret& secret) {
+  const std::array<std::uint8_t, 12> nonce{2, 1, 0, 0, 3, 0, 0, 0, 1, 0, 0, 0};
+  const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context{
+      EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free};
+  auto* const bytes = reinterpret_cast<std::uint8_t*>(packet.data());
+  std::uint8_t* const body = bytes + clear_bytes;
+  const int body_bytes = static_cast<int>(packet.size() - sizeof(Tag)) - clear_bytes;
+  int length = 0;
+  EXPECT_TRUE(
+      EVP_EncryptInit(context.get(), EVP_aes_128_ocb(), secret.data(), nonce.data()) &&
+      EVP_EncryptUpdate(context.get(), nullptr, &length, bytes, clear_bytes) &&
+      EVP_EncryptUpdate(context.get(), body, &length, body, body_bytes) &&
+      EVP_EncryptFinal(context.get(), body + length, &length) &&
+      EVP_CIPHER_CTX_ctrl(context.get(), EVP_CTRL_AEAD_GET_TAG, sizeof(Tag), body + body_bytes));
+  return packet;
+}
+
+TEST(PacketKeyTest, SealedPacketIsTheStandardOcb) {
+  constexpr std::uint64_t kNumber = 0x3'0000'0102;
   simulation::Random random{1};
   PacketKey::Secret secret;
   random.fill_bytes(std::as_writable_bytes(std::span{secret}));
-  const PacketKey key{secret};
-  const std::array<std::uint8_t, 12> nonce{2, 1, 0, 0, 3, 0, 0, 0, 1, 0, 0, 0};
-  for (const int size_bytes : {28, 129, 1456, 4261, 8936}) {
-    std::vector<std::byte> packet(size_bytes + sizeof(Tag));
-    random.fill_bytes(packet);
-    const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context{
-        EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free};
-    Tag expected;
-    int length = 0;
-    ASSERT_TRUE(
-        EVP_EncryptInit(context.get(), EVP_aes_128_gcm(), secret.data(), nonce.data()) &&
-        EVP_EncryptUpdate(context.get(), nullptr, &length,
-                          reinterpret_cast<const std::uint8_t*>(packet.data()), size_bytes) &&
-        EVP_EncryptFinal(context.get(), expected.data(), &length) &&
-        EVP_CIPHER_CTX_ctrl(context.get(), EVP_CTRL_GCM_GET_TAG, sizeof(Tag), expected.data()));
-    EXPECT_EQ(key.write_tag(packet, Role::kServer, 0x3'0000'0102), expected);
-    EXPECT_TRUE(key.verify_tag(packet, Role::kServer, 0x3'0000'0102));
-    EXPECT_FALSE(key.verify_tag(packet, Role::kClient, 0x3'0000'0102));
-    EXPECT_FALSE(key.verify_tag(packet, Role::kServer, 0x0102));
+  PacketKey key{secret};
+  for (int round = 0; round < 1000; ++round) {
+    const std::size_t size_bytes =
+        sizeof(PacketHeader) + (round < 50 ? round : random.draw_below(8900));
+    const bool is_data = random.draw_chance(0.8);
+    std::vector<std::byte> plaintext(size_bytes + sizeof(Tag));
+    random.fill_bytes(plaintext);
+    plaintext[0] = static_cast<std::byte>(is_data ? PacketType::kData : PacketType::kProbe);
+    std::vector<std::byte> packet = plaintext;
+    DeferredCopies copies;
+    for (std::size_t offset = PacketKey::kClearBytes; is_data;) {
+      offset += random.draw_from({0, 1}) * random.draw_below(200);
+      if (offset + DeferredCopy::kBytesMin > size_bytes) break;
+      const std::size_t length_bytes = std::min<std::size_t>(
+          DeferredCopy::kBytesMin + random.draw_below(3000), size_bytes - offset);
+      copies.push_back({Bytes{plaintext}.subspan(offset, length_bytes), &packet[offset]});
+      std::fill_n(&packet[offset], length_bytes, std::byte{});
+      offset += length_bytes;
+    }
+    key.seal_packet(packet, Role::kServer, kNumber, copies);
+    ASSERT_EQ(
+        packet,
+        seal_with_openssl(
+            plaintext, std::min(is_data ? PacketKey::kClearBytes : SIZE_MAX, size_bytes), secret));
+
+    const auto open_copy = [&](Role sender, std::uint64_t number) {
+      std::vector<std::byte> copy = packet;
+      return key.open_packet(copy, sender, number);
+    };
+    ASSERT_FALSE(open_copy(Role::kClient, kNumber) || open_copy(Role::kServer, 0x0102));
+    ASSERT_TRUE(key.open_packet(packet, Role::kServer, kNumber));
+    ASSERT_TRUE(std::equal(packet.begin(), packet.end() - sizeof(Tag), plaintext.begin()));
   }
 }
 

@@ -68,7 +68,7 @@ bool RawPeer::accept() {
   auto packet =
       make_packet({.type = PacketType::kWelcome, .connection_id = peer_id_},
                   get_object_bytes(welcome), sizeof(PacketHeader) + sizeof(welcome) + sizeof(Tag));
-  key_.write_tag(packet, role_, 0);
+  key_.seal_packet(packet, role_, 0);
   send_bytes(packet);
   return true;
 }
@@ -86,7 +86,7 @@ PacketHeader RawPeer::make_header(PacketType type) {
 
 void RawPeer::send_packet(PacketHeader header, Bytes body) {
   auto packet = make_packet(header, body, sizeof(header) + body.size() + sizeof(Tag));
-  key_.write_tag(packet, role_, expand_number(header.number, next_number_));
+  key_.seal_packet(packet, role_, expand_number(header.number, next_number_));
   send_bytes(packet);
 }
 

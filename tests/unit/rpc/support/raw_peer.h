@@ -23,6 +23,7 @@ class RawPeer final : private io::SocketObserver {
   void send_packet(PacketHeader header, Bytes body);
   // Sends one fragment whose payload is zeros.
   void send_fragment(const FragmentHeader& fragment);
+  void skip_numbers(std::uint32_t packet_count) { next_number_ += packet_count; }
   void send_bytes(Bytes packet);
 
   std::deque<std::vector<std::byte>> received_packets;
