@@ -39,6 +39,9 @@ class PacketPort {
   // Returns a bounded batch of the packets that wait. It is valid until the next call.
   virtual std::span<const ReceivedPacket> receive_packets() = 0;
 
+  // A hint: about `packet_count` packets for one destination follow. It holds until the next hint
+  // or flush_packets.
+  virtual void expect_packets(std::size_t /*packet_count*/) {}
   // Lends a buffer of `bytes_max` <= kPacketBytesMax bytes for one packet. It is valid until the
   // next call of start_packet, queue_packet or flush_packets. It never fails: a packet for which
   // the port has no space is lost.

@@ -82,9 +82,17 @@ class XdpPort final : public io::PacketPort, private io::SocketObserver {
     return packets_;
   }
 
+  // In copy mode, each frame passes the kernel by itself, so GSO is several times cheaper for many.
+  void expect_packets(std::size_t packet_count) override {
+    const bool is_burst = packet_count >= kGsoPacketCountMin && !is_zero_copy_;
+    if (is_burst == is_in_burst_) return;
+    flush_packets();  // The packets must keep their order.
+    is_in_burst_ = is_burst;
+  }
+
   MutableBytes start_packet(const Endpoint& destination, std::size_t bytes_max) override {
     KEEL_ASSERT(bytes_max <= kPacketBytesMax);
-    const MacAddress* const mac_address = neighbors_.find(destination);
+    const MacAddress* const mac_address = is_in_burst_ ? nullptr : neighbors_.find(destination);
     frame_ =
         mac_address != nullptr ? socket_.start_frame(headers_bytes_ + bytes_max) : MutableBytes{};
     if (frame_.empty()) return kernel_port_->start_packet(destination, bytes_max);
@@ -107,12 +115,14 @@ class XdpPort final : public io::PacketPort, private io::SocketObserver {
   }
 
   void flush_packets() override {
+    is_in_burst_ = false;
     socket_.flush_frames();
     if (std::exchange(has_kernel_output_, false)) kernel_port_->flush_packets();
   }
 
  private:
   static constexpr std::uint64_t kWarningPacketCount = 100'000;
+  static constexpr std::size_t kGsoPacketCountMin = 4;
 
   void on_readable() override {
     has_kernel_input_ = true;
@@ -146,6 +156,8 @@ class XdpPort final : public io::PacketPort, private io::SocketObserver {
   const std::size_t headers_bytes_;
   const std::size_t payload_bytes_max_;
   io::SocketObserver* observer_ = nullptr;
+  const bool is_zero_copy_ = socket_.is_zero_copy();
+  bool is_in_burst_ = false;
   bool has_kernel_input_ = false;
   bool has_kernel_output_ = false;
   MutableBytes frame_;  // Empty if kernel_port_ has lent the buffer of the started packet.

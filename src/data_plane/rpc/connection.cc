@@ -10,8 +10,8 @@ namespace {
 // its bytes, equals that for 60 KiB. See journal/bulk-transfers.md.
 constexpr std::size_t kBurstBytesMax = 65'507;
 constexpr std::size_t kBurstPacketCountMax = 64;
-// Prompt messages with this many blocks stop waiting for others, because their packets are full.
-constexpr std::uint32_t kSharedBlockCountMax = 4;
+// Prompt messages of this total size stop waiting for others, because their packets are full.
+constexpr std::size_t kSharedBytesMax = 16 << 10;
 
 }  // namespace
 
@@ -131,16 +131,14 @@ bool Connection::read_acknowledgment(const PacketHeader& header, Bytes& body,
 
 MessageId Connection::send_message(HeadParts head, const Buffer& data, const SendOptions& options,
                                    Duration slack) {
-  const bool is_first_unsent = sender_.get_unsent_bulk_bytes() == 0 && !sender_.has_prompt_output();
+  const bool is_first_unsent = sender_.get_unsent_bytes() == 0;
   if (is_first_unsent) PacketKey::prefetch_state(key_.get_state_address());
   const MessageId id = sender_.add_message(head, data, options);
-  if (slack > Duration{} && (is_first_unsent || waits_for_slack_)) {
+  if (slack > Duration{} && (is_first_unsent || waits_for_slack_) &&
+      sender_.get_unsent_prompt_bytes() < kSharedBytesMax) {
     cold_->slack = is_first_unsent ? slack : std::min(slack, cold_->slack);
     waits_for_slack_ = true;
     multiplexer_.get_timers().schedule(cold_->slack_timer, get_time() + slack);
-    if (is_first_unsent) cold_->prompt_block_count = 0;
-    if (options.urgency == Urgency::kPrompt) cold_->prompt_block_count += data.get_block_count();
-    if (cold_->prompt_block_count >= kSharedBlockCountMax) end_slack();
   } else {
     end_slack();
   }
@@ -187,6 +185,9 @@ std::size_t Connection::send_packets(bool includes_bulk) {
   // The window is tested once a packet, because only full packets can share a burst. A large one is
   // tested once a burst, because it would otherwise cut most bursts short.
   const bool completes_burst = sender_.get_window_bytes() >= 2 * kBurstBytesMax;
+  const std::size_t bulk_bytes = std::min<std::uint64_t>(
+      sender_.get_unsent_bulk_bytes(), burst_packet_count > 0 ? sender_.get_window_bytes() : 0);
+  path_.port->expect_packets((sender_.get_unsent_prompt_bytes() + bulk_bytes) / packet_bytes_ + 1);
   std::size_t byte_count = 0;
   for (std::size_t index = 0;; ++index) {
     const bool is_in_burst = index < burst_packet_count && sender_.get_unsent_bulk_bytes() > 0;
@@ -208,7 +209,6 @@ std::size_t Connection::send_packets(bool includes_bulk) {
   // The rest of the newest messages starts the next batch.
   if (waits_for_slack_) {
     cold_->slack_timer.cancel();
-    cold_->prompt_block_count = 0;
     waits_for_slack_ = sender_.get_unsent_bulk_bytes() > 0;
     if (waits_for_slack_)
       multiplexer_.get_timers().schedule(cold_->slack_timer, get_time() + cold_->slack);

@@ -93,7 +93,6 @@ class alignas(kCacheLineBytes) Connection : private MessageReceiver::Sink,
     Timer slack_timer;
     Timer loss_timer;
     Duration slack{};  // The lowest of the messages since the output was last empty.
-    std::uint32_t prompt_block_count = 0;  // Of the messages that wait for their slack.
   };
 
   void detect_losses();

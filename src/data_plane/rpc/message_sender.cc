@@ -16,7 +16,7 @@ void MessageSender::clear() {
   sent_fragments_.splice(sent_fragments_.end(), lost_fragments_);
   while (!sent_fragments_.empty()) release_fragment(sent_fragments_.front());
   next_numbers_.fill(kFirstNumber);
-  unsent_bulk_bytes_ = bulk_bytes_since_ack_request_ = 0;
+  unsent_bytes_ = unsent_bulk_bytes_ = bulk_bytes_since_ack_request_ = 0;
 }
 
 MessageId MessageSender::add_message(HeadParts head, const Buffer& data,
@@ -31,6 +31,7 @@ MessageId MessageSender::add_message(HeadParts head, const Buffer& data,
   message.data = data.share();
   message.unacknowledged_bytes = message.get_size_bytes();
   held_bytes_ += get_memory_bytes(message);
+  unsent_bytes_ += message.get_size_bytes();
   if (options.urgency == Urgency::kBulk) {
     unsent_bulk_bytes_ += message.get_size_bytes();
     bulk_queue_.push_back(message);
@@ -112,6 +113,7 @@ MessageSender::SentFragment& MessageSender::take_new_fragment(IntrusiveList<Outg
   fragment.offset_bytes = message.sent_bytes;
   fragment.length_bytes = std::min(length_bytes_max, message.get_size_bytes() - message.sent_bytes);
   message.sent_bytes += fragment.length_bytes;
+  unsent_bytes_ -= fragment.length_bytes;
   if (message.sent_bytes == message.get_size_bytes()) queue.pop_front();
   if (&queue == &bulk_queue_) {
     fragment.is_in_window = true;

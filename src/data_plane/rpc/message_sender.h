@@ -72,6 +72,8 @@ class MessageSender {
   bool has_lost_fragments() const { return !lost_fragments_.empty(); }
   bool has_prompt_output() const { return !prompt_queue_.empty() || has_lost_fragments(); }
   bool has_bulk_output() const { return unsent_bulk_bytes_ > 0 && !is_window_full(); }
+  std::uint64_t get_unsent_bytes() const { return unsent_bytes_; }
+  std::uint64_t get_unsent_prompt_bytes() const { return unsent_bytes_ - unsent_bulk_bytes_; }
   std::uint64_t get_unsent_bulk_bytes() const { return unsent_bulk_bytes_; }
   // Returns the memory of all messages that are not entirely acknowledged.
   std::uint64_t get_held_bytes() const { return held_bytes_; }
@@ -118,6 +120,7 @@ class MessageSender {
   std::array<std::uint64_t, 2> next_numbers_{kFirstNumber, kFirstNumber};  // By Urgency.
   const void* last_message_ = nullptr;  // Only for prefetching: it may have been destroyed.
   std::uint64_t held_bytes_ = 0;
+  std::uint64_t unsent_bytes_ = 0;       // Of both queues.
   std::uint64_t unsent_bulk_bytes_ = 0;  // Of bulk_queue_.
   std::uint32_t window_bytes_ = 1;
   std::uint32_t bulk_bytes_in_flight_ = 0;

@@ -31,12 +31,15 @@ class Peer final : private io::SocketObserver {
   io::PacketPort& get_port() { return *port_; }
 
   void send_payloads(const Endpoint& destination, const std::vector<Payload>& payloads) {
+    queue_payloads(destination, payloads);
+    port_->flush_packets();
+  }
+  void queue_payloads(const Endpoint& destination, const std::vector<Payload>& payloads) {
     for (const Payload& payload : payloads) {
       const MutableBytes buffer = port_->start_packet(destination, io::PacketPort::kPacketBytesMax);
       std::memcpy(buffer.data(), payload.data(), payload.size());
       port_->queue_packet(payload.size());
     }
-    port_->flush_packets();
   }
 
   void receive_batch() {
@@ -65,11 +68,15 @@ class PortPair {
 
   // Returns the next `count` payloads that `peer` receives, sorted.
   std::vector<Payload> receive_payloads(Peer& peer, std::size_t count) {
+    std::vector<Payload> payloads = receive_unsorted_payloads(peer, count);
+    std::ranges::sort(payloads);
+    return payloads;
+  }
+  std::vector<Payload> receive_unsorted_payloads(Peer& peer, std::size_t count) {
     run_until([&] {
       peer.receive_batch();
       return peer.payloads.size() >= count;
     });
-    std::ranges::sort(peer.payloads);
     return std::exchange(peer.payloads, {});
   }
 

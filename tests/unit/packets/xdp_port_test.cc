@@ -33,6 +33,26 @@ TEST_F(XdpPortTest, BypassesTheKernelInBothDirections) {
   }
 }
 
+TEST_F(XdpPortTest, SendsOnlyBurstsThroughTheKernelInCopyModeAndKeepsTheOrder) {
+  VethPortPair pair{{}};
+  expect_round_trip(pair, pair.get_client());
+  Peer& server = pair.get_server();
+  // The kernel holds its first packet until it has resolved the client's MAC address.
+  server.get_port().expect_packets(7);
+  expect_round_trip(pair, pair.get_client());
+  std::vector<Payload> expected;
+  for (const std::size_t packet_count : {1, 7, 3}) {
+    server.get_port().expect_packets(packet_count);
+    for (std::size_t index = 0; index < packet_count; ++index) {
+      expected.push_back(make_payload(4224, expected.size()));
+      server.queue_payloads(server.last_source, {expected.back()});
+    }
+  }
+  server.get_port().flush_packets();
+  EXPECT_TRUE(pair.receive_unsorted_payloads(pair.get_client(), expected.size()) == expected);
+  EXPECT_EQ(pair.link.server.count_kernel_datagrams(), 2);
+}
+
 TEST_F(XdpPortTest, LeavesOtherPortsToTheKernel) {
   VethPortPair pair{{}};
   const Endpoint other_endpoint{pair.server_endpoint.address, 7002};
