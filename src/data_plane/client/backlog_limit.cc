@@ -44,13 +44,14 @@ bool BacklogLimit::is_exceeded(const Backlog& backlog, bool is_conforming, TimeP
     return now < standing_queue_end_ && backlog.request_count >= kRequestCountMin &&
            wait > (is_conforming ? kLatencyTarget : kReservedLatencyMax);
   }
-  // The estimate learns only from completions.
+  // The estimate learns only while the oldest requests complete.
   return wait > kLatencyTarget ||
          std::min(get_queue_time(backlog.oldest_age), now - completion_time_) > kLatencyTarget;
 }
 
 // A program that has been stalled submits the requests of that time together.
 void BacklogLimit::record_acceptance(std::uint32_t block_count, TimePoint now) {
+  accepted_block_count_ += block_count;
   accepted_tag_.charge(block_count, now - StallAllowance::kStallTimeMax);
   accepted_tag_.cancel_debt_after(now + kLatencyTarget + accepted_tag_.get_duration(block_count));
 }
@@ -62,26 +63,30 @@ void BacklogLimit::record_refusal(bool is_backlog_conforming, TimePoint now) {
     standing_queue_end_ = now + kDetectionDuration;
 }
 
-// A backlog collects at the slowest shard, while the requests to the others still complete at once.
-// So the limit follows the age of the oldest request, and not the latency of the completed one.
-void BacklogLimit::record_completion(const Completion& completion, const Backlog& backlog,
+void BacklogLimit::record_completion(const Completion& completion, std::uint32_t request_count,
                                      TimePoint now) {
   const RequestTimes& times = completion.times;
   media_time_ = std::max(times.media, media_time_ - media_time_ / 16);
   base_round_trip_ = completion.base_round_trip;
   path_time_ = std::min(path_time_, times.network);
-  const Duration age = std::max(now - completion.arrival_time - times.own_cap, backlog.oldest_age);
-  update_time_per_block(completion, get_queue_time(age) - times.failover, now);
-  if (completion.is_oldest) detect_standing_queue(completion, backlog.request_count, now);
+  if (!completion.is_oldest) return;
+  update_time_per_block(completion, now);
+  detect_standing_queue(completion, request_count, now);
+  completion_time_ = now;
 }
 
-void BacklogLimit::update_time_per_block(const Completion& completion, Duration queue_time,
-                                         TimePoint now) {
+void BacklogLimit::update_time_per_block(const Completion& completion, TimePoint now) {
+  const Duration queue_time = get_queue_time(now - completion.arrival_time -
+                                             completion.times.own_cap - completion.times.failover);
+  const double block_count = completion.found_block_count;
+  // A request that has overtaken others may complete before them.
+  const double advance = completion.end_block_number -
+                         std::min(std::exchange(end_block_number_, completion.end_block_number),
+                                  completion.end_block_number);
   // The estimate follows within about a quarter of a backlog, whatever the volume's rate is.
   // After a long gap, the means describe an earlier load.
-  const double block_count = completion.found_block_count;
-  const double gap = (now - std::exchange(completion_time_, now)) / Time{kGrowthTime};
-  const double gain = gap >= 1 ? 1 : std::min(4 * completion.block_count / block_count, kGainMax);
+  const double gap = (now - completion_time_) / Time{kGrowthTime};
+  const double gain = gap >= 1 ? 1 : std::min(4 * advance / block_count, kGainMax);
   mean_block_count_ += gain * (block_count - mean_block_count_);
   mean_queue_time_ += gain * (queue_time - mean_queue_time_);
   // A time far below the target is mostly not queueing, and says little about the rate.
@@ -97,7 +102,7 @@ void BacklogLimit::detect_standing_queue(const Completion& completion, std::uint
                                          TimePoint now) {
   const RequestTimes& times = completion.times;
   const TimePoint start_time = completion.arrival_time + times.own_cap;
-  const Duration gap = now - std::max(std::exchange(oldest_completion_time_, now), start_time);
+  const Duration gap = now - std::max(completion_time_, start_time);
   stalls_.record_stall(gap - std::min(times.media, kLatencyTarget), now);
   path_time_ = std::max(path_time_, std::min(gap, times.network));
   const Duration core_allowance = core_stalls_.get_duration(now);

@@ -20,16 +20,17 @@ class BacklogLimit {
   // Leaves room for the estimate's error below the 50 ms that an accepted request may wait.
   static constexpr Duration kLatencyTarget = 10ms;
 
-  // The incomplete requests of the volume. Ages leave out the volume's own caps.
   struct Backlog {
-    std::uint32_t request_count = 0;
+    std::uint32_t request_count = 0;  // The incomplete ones.
+    // The blocks of the oldest request and all later ones, even if those have completed. A backlog
+    // collects at the slowest shard, and the requests to the others must not dilute it.
     std::uint64_t block_count = 0;
-    Duration oldest_age{};
+    Duration oldest_age{};  // Without the volume's own caps.
   };
 
   struct Completion {
-    std::uint32_t block_count = 1;
     std::uint64_t found_block_count = 1;  // The backlog on its arrival, with itself.
+    std::uint64_t end_block_number = 1;   // The volume had then accepted this many blocks.
     TimePoint arrival_time;
     RequestTimes times;
     Duration base_round_trip{};  // To its stripe, without any queue.
@@ -44,40 +45,41 @@ class BacklogLimit {
   // Returns whether a further request is refused. `is_conforming` is by qos::ArrivalCurve.
   bool is_exceeded(const Backlog& backlog, bool is_conforming, TimePoint now) const;
   void record_acceptance(std::uint32_t block_count, TimePoint now);
+  std::uint64_t get_accepted_block_count() const { return accepted_block_count_; }
   void record_refusal(bool is_backlog_conforming, TimePoint now);
-  // `backlog` still includes the completed request.
-  void record_completion(const Completion& completion, const Backlog& backlog, TimePoint now);
+  // `request_count` still includes the completed request.
+  void record_completion(const Completion& completion, std::uint32_t request_count, TimePoint now);
 
   // Returns the latency of a request that waits in no queue.
   Duration get_base_latency() const { return media_time_ + base_round_trip_; }
-  // Returns the part of `age` that a shorter backlog would have saved.
-  Duration get_queue_time(Duration age) const;
 
  private:
   using Time = std::chrono::duration<double, std::nano>;
 
   static constexpr Time kTimePerBlockMin = 1us;  // The rate of a client core.
 
-  void update_time_per_block(const Completion& completion, Duration queue_time, TimePoint now);
+  // Returns the part of `age` that a shorter backlog would have saved.
+  Duration get_queue_time(Duration age) const;
+  void update_time_per_block(const Completion& completion, TimePoint now);
   void detect_standing_queue(const Completion& completion, std::uint32_t request_count,
                              TimePoint now);
 
   const StallAllowance& core_stalls_;
   qos::RateTag accepted_tag_;
+  std::uint64_t accepted_block_count_ = 0;
   Duration media_time_{};  // The highest among the last completed requests.
   Duration base_round_trip_{};
   // The lowest time in the network since the last stall that was as long. A path that becomes
   // longer starts with such a stall, and a queue does not.
   Duration path_time_{};
 
+  // The rest describes the completions of the volume's oldest request.
+  TimePoint completion_time_;
+  std::uint64_t end_block_number_ = 0;
   // The mean queue time divided by the mean backlog is the time that a block adds.
   double mean_block_count_ = 1;
   Time mean_queue_time_{};
   Time time_per_block_ = kTimePerBlockMin;
-  TimePoint completion_time_;
-
-  // These describe the completions of the volume's oldest request.
-  TimePoint oldest_completion_time_;
   StallAllowance stalls_;
   Duration standing_time_{};      // The queue that the last one has found.
   TimePoint late_time_ = kNever;  // Since this time, each has been late.

@@ -21,6 +21,7 @@ struct PendingRequest : ListNode<PendingRequest> {
   std::uint32_t piece_count = 0;   // Of those, the incomplete ones.
   StatusCode code = StatusCode::kOk;
   std::uint64_t backlog_block_count = 0;  // Of its volume, once it was accepted.
+  std::uint64_t first_block_number = 0;   // Its volume had accepted this many blocks before.
   bool is_conforming = false;
   bool is_marked = false;                             // See RequestPipeline::mark_mutations.
   std::unique_ptr<AllocationMap> allocation_map;      // kBlockStatus only

@@ -203,7 +203,8 @@ void RequestPipeline::prefetch_cold_state(const Request& request) const {
 Status RequestPipeline::submit(Request& request) {
   if (request_count_ == 0) prefetch_cold_state(request);
   if (!is_valid(request)) return {StatusCode::kInvalidArgument};
-  if (const Status status = check_backlog(request); !status.is_ok()) {
+  const BacklogLimit::Backlog backlog = get_backlog();
+  if (const Status status = check_backlog(request, backlog); !status.is_ok()) {
     accounting_.record_busy();
     backlog_limit_.record_refusal(bulk_count_ == 0, context_.core.get_time());
     // The curve measures the offered load.
@@ -221,7 +222,9 @@ Status RequestPipeline::submit(Request& request) {
   }
   queued_.push_back(pending);
   const std::uint32_t request_block_count = count_blocks(layout, request);
-  pending.backlog_block_count = backlog_block_count_ += request_block_count;
+  backlog_block_count_ += request_block_count;
+  pending.backlog_block_count = backlog.block_count + request_block_count;
+  pending.first_block_number = backlog_limit_.get_accepted_block_count();
   backlog_limit_.record_acceptance(request_block_count, context_.core.get_time());
   ++request_count_;
   ++queued_request_count_;
@@ -253,31 +256,32 @@ Duration RequestPipeline::get_age(const PendingRequest& pending) const {
   return context_.core.get_time() - pending.timeline.arrival_time - pending.timeline.times.own_cap;
 }
 
-BacklogLimit::Backlog RequestPipeline::get_backlog() const {
-  BacklogLimit::Backlog backlog{request_count_, backlog_block_count_};
+const PendingRequest* RequestPipeline::find_oldest_request() const {
   const std::uint32_t stuck_count_max =
       context_.timers.get_time() < slow_progress_end_ ? 0 : kStuckRequestCountMax;
   std::uint32_t stuck_count = 0;
   for (const PendingRequest& pending : issued_) {
-    const Duration age = get_age(pending);
-    if (age < kStuckTime || ++stuck_count > stuck_count_max) {
-      if (!are_writes_blocked_) backlog.oldest_age = age;
-      break;
-    }
-    backlog.block_count -= count_blocks(layout, pending.request);
+    if (get_age(pending) < kStuckTime || ++stuck_count > stuck_count_max) return &pending;
   }
-  return backlog;
+  return queued_.empty() ? nullptr : &queued_.front();
 }
 
-bool RequestPipeline::is_overloaded(const Request& request) const {
+BacklogLimit::Backlog RequestPipeline::get_backlog() const {
+  if (are_writes_blocked_) return {request_count_, backlog_block_count_};
+  const PendingRequest* const oldest = find_oldest_request();
+  if (oldest == nullptr) return {request_count_};
+  const bool is_issued = oldest->issued_bytes == oldest->request.length_bytes;
+  return {request_count_, backlog_limit_.get_accepted_block_count() - oldest->first_block_number,
+          is_issued ? get_age(*oldest) : Duration{}};
+}
+
+Status RequestPipeline::check_backlog(const Request& request,
+                                      const BacklogLimit::Backlog& backlog) const {
   const TimePoint now = context_.core.get_time();
-  return options_.bounds_latency &&
-         backlog_limit_.is_exceeded(
-             get_backlog(), arrival_curve_.get_conforming_time(is_small(request)) <= now, now);
-}
-
-Status RequestPipeline::check_backlog(const Request& request) const {
-  if (is_overloaded(request)) return {StatusCode::kBusy, kOverloadRetryDelay};
+  if (options_.bounds_latency &&
+      backlog_limit_.is_exceeded(backlog,
+                                 arrival_curve_.get_conforming_time(is_small(request)) <= now, now))
+    return {StatusCode::kBusy, kOverloadRetryDelay};
   const Duration wait = queued_.empty()
                             ? Duration{}
                             : submission_gate_.get_drain_time(queued_request_count_, queued_bytes_);
@@ -495,13 +499,13 @@ void RequestPipeline::on_piece_sent() {
 void RequestPipeline::update_backlog_limit(const Piece& last_piece) {
   const PendingRequest& completed = last_piece.get_pending_request();
   backlog_limit_.record_completion(
-      {.block_count = count_blocks(layout, completed.request),
-       .found_block_count = completed.backlog_block_count,
+      {.found_block_count = completed.backlog_block_count,
+       .end_block_number = completed.first_block_number + count_blocks(layout, completed.request),
        .arrival_time = completed.timeline.arrival_time,
        .times = completed.timeline.times,
        .base_round_trip = last_piece.get_holder().get_base_round_trip(),
-       .is_oldest = are_writes_blocked_ || &completed == &issued_.front()},
-      get_backlog(), context_.timers.get_time());
+       .is_oldest = are_writes_blocked_ || &completed == find_oldest_request()},
+      request_count_, context_.timers.get_time());
 }
 
 void RequestPipeline::on_piece_completion(Piece& piece) {

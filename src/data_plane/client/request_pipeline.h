@@ -80,12 +80,12 @@ class RequestPipeline final : public qos::ScheduledRequest,
   void apply_reservation();
   bool is_valid(const Request& request) const;
   const wire::BaseSnapshot* find_base_snapshot(const Request& request) const;
-  Status check_backlog(const Request& request) const;
+  Status check_backlog(const Request& request, const BacklogLimit::Backlog& backlog) const;
   // Returns the age of an issued request, without the time behind its own caps.
   Duration get_age(const PendingRequest& pending) const;
-  // Leaves out the few requests that are stuck.
+  // Returns the oldest request but for a few that are stuck, or null.
+  const PendingRequest* find_oldest_request() const;
   BacklogLimit::Backlog get_backlog() const;
-  bool is_overloaded(const Request& request) const;
   void record_arrivals();
   void update_burst();
   void end_burst();

@@ -42,19 +42,22 @@ bool justifies_failover(const QuorumDefects& present, const QuorumDefects& best)
   return present.unhealthy_count > 0 || (best.recently_slow_count == 0 && present.slow_count > 0);
 }
 
-// A member that is only silent, while one of the best quorum is stalled, probably shares a queue in
-// the network with it. A view change would wait for the stalled one anyway, which soon either
+// A member that is only silent, while one of the best quorum is late, probably shares a stall or a
+// queue in the network with it. A view change would wait for the late one anyway, which soon either
 // answers or is silent too.
 bool suspects_network(const StripeGroup& group, Quorum best) {
-  const auto count_members = [&](Quorum quorum, Health health) {
-    return std::ranges::count_if(quorum.get_slots(), [&](std::uint32_t slot) {
-      return group.get_link(slot).get_health() == health;
-    });
+  const auto is_only_silent = [](const MemberLink& link) {
+    return link.get_health() == Health::kSilent ||
+           (link.get_health() == Health::kUnreachable && link.channel.is_open());
   };
-  const auto silent_count = count_members(group.get_quorum(), Health::kSilent);
+  const auto is_late = [](const MemberLink& link) {
+    return link.get_health() == Health::kLate || link.get_health() == Health::kStalled;
+  };
+  const unsigned silent_count =
+      group.filter_slots(group.get_quorum().get_slots(), is_only_silent).size();
   return silent_count > 0 &&
          silent_count == group.count_defects(group.get_quorum()).unhealthy_count &&
-         count_members(best, Health::kStalled) > 0;
+         !group.filter_slots(best.get_slots(), is_late).empty();
 }
 
 }  // namespace
@@ -511,9 +514,18 @@ bool Holder::needs_replica_renewal() const {
 }
 
 void Holder::update_report() {
-  wire::StripeReport report{.is_available = is_serving() || idle_failover_time_ != kNever,
-                            .excluded_slots = group_.get_quorum().get_excluded_members(),
-                            .snapshot = snapshots_.get_summary()};
+  // Without a better quorum, the view stays, and its requests wait.
+  const bool is_cut_off =
+      !group_
+           .filter_slots(group_.get_quorum().get_slots(),
+                         [](const MemberLink& link) {
+                           return link.channel.get_health() == Health::kUnreachable;
+                         })
+           .empty();
+  wire::StripeReport report{
+      .is_available = (is_serving() && !is_cut_off) || idle_failover_time_ != kNever,
+      .excluded_slots = group_.get_quorum().get_excluded_members(),
+      .snapshot = snapshots_.get_summary()};
   if (!report.is_available) report.full_member_id = full_member_id_;
   if (!report.is_available && are_members_silent(group_.get_layout().get_members()))
     report.is_isolated = true;
@@ -527,8 +539,8 @@ void Holder::update_report() {
       report.is_converting = true;
   }
   if (witness_replacement_.needs_witness()) report.needs_witness = true;
-  report.is_clean =
-      is_serving() && group_.get_quorum().is_clean() && list_uncommitted_witnesses().empty();
+  report.is_clean = report.is_available && is_serving() && group_.get_quorum().is_clean() &&
+                    list_uncommitted_witnesses().empty();
   for (const std::uint32_t slot : group_.get_link_slots()) {
     const MemberLink& link = group_.get_link(slot);
     if (link.is_lost) report.lost_member_ids.push_back(link.member_id);

@@ -296,12 +296,16 @@ void ClientConnection::update_path(const Arrival& arrival) {
     // Other packets over UDP prove nothing, because only one of its directions may be blocked.
     const bool has_udp_failed = udp_answer_time_ < silence_start_ || mtu_.is_blocked();
     if (uses_tcp() || !is_probe_answer || !has_udp_failed) return;
+    // After a stall of both paths, either may answer first. So TCP must answer a further probe.
+    tcp_answer_time_ = std::min(tcp_answer_time_, get_time());
+    if (!mtu_.is_blocked() && answered_probe_times_[0] <= tcp_answer_time_) return;
     mtu_.reset();
     mtu_.record_probe_answer(kBasePacketBytes);
     path_.port = arrival.source.port;
     packet_bytes_ = io::PacketPort::kPacketBytesMax;
     return request_ack();  // It moves the server to the new path.
   }
+  if (is_probe_answer || arrival.ack.acknowledged_packet_count > 0) tcp_answer_time_ = kNever;
   if (is_probe_answer) {
     mtu_.record_probe_answer(packet_bytes);
     udp_answer_time_ = get_time();
@@ -343,7 +347,9 @@ void ClientConnection::send_probe(const Path& path, std::size_t packet_bytes) {
 
 void ClientConnection::probe_server(std::size_t packet_bytes) {
   send_probe(path_, packet_bytes);
-  if (timeout_count_ == 0 || get_time() < silence_start_ + kTcpDelay) return;
+  if (timeout_count_ == 0 ||
+      (get_time() < silence_start_ + kTcpDelay && (uses_tcp() || tcp_answer_time_ == kNever)))
+    return;
   const Path other_path =
       uses_tcp() ? client_.get_udp_path(server_) : Path{&client_.stream_port_, server_};
   if (other_path.port != nullptr) send_probe(other_path, kBasePacketBytes);
@@ -413,9 +419,10 @@ void ClientConnection::handle_timeout() {
   if (now < deadline_) return client_.get_timers().schedule(timer_, deadline_);
   if (!is_established_) return send_hello();
   if (now > deadline_ + CongestionWindow::kTargetDelayMin) absence_end_ = now;
+  if (timeout_count_ == 0 && !has_deferred_timeout_) overdue_time_ = deadline_;
   // If this core was the one that stalled, the answer is waiting in its socket.
-  if (!has_deferred_timeout_ && client_.has_unread_input()) {
-    set_deadline(now + qos::CoreScheduler::kStepCost);
+  if (!has_deferred_timeout_ && has_unread_input()) {
+    set_deadline(now + qos::CoreScheduler::kStepCost / 2);
     has_deferred_timeout_ = true;
     return;
   }

@@ -50,6 +50,10 @@ class ClientConnection final : public Connection {
   // connected. A request that waits in the server is no such debt, once a probe has found it there.
   bool is_late() const { return late_since_ != kNever; }
   TimePoint get_late_since() const { return late_since_; }
+  // Returns when the present silence exceeded the timeout. This core may have noticed that later.
+  TimePoint get_overdue_time() const { return std::min(overdue_time_, late_since_); }
+  // Whether packets of any server wait for this core.
+  bool has_unread_input() const { return client_.has_unread_input(); }
   // Counts the silences that have ended, up to a bound. It is halved once in kSweepInterval.
   int get_recent_silence_count() const { return recent_silence_count_; }
   // Returns the silence after which a prompt request makes the server late.
@@ -139,7 +143,9 @@ class ClientConnection final : public Connection {
 
   const Endpoint server_;
   TimePoint silence_start_;  // The first timeout of the latest silence.
+  TimePoint overdue_time_ = kNever;
   TimePoint udp_answer_time_;
+  TimePoint tcp_answer_time_ = kNever;     // The first one since UDP has last worked.
   TimePoint request_time_ = kImmediately;  // Of the last request on a long path.
   TimePoint probe_time_;                   // Of the last one that request_probe would have sent.
   std::array<TimePoint, 2> answered_probe_times_{};  // Of any size, and padded.

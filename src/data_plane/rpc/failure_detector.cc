@@ -65,7 +65,7 @@ TimePoint FailureDetector::update_member(std::size_t index,
   if (suspicion.late_since != suspect->get_late_since()) {
     suspicion = {
         .late_since = suspect->get_late_since(),
-        .round_start = std::max(now, suspect->get_late_since() + get_grace_time(*suspect))};
+        .round_start = std::max(now, suspect->get_overdue_time() + get_grace_time(*suspect))};
   }
   const auto is_timely = [](const ClientConnection* member) {
     return member != nullptr && !member->is_late();
@@ -80,6 +80,11 @@ TimePoint FailureDetector::update_member(std::size_t index,
   if (get_verdict(index) == Verdict::kFailed) return kNever;
   if (const TimePoint round_end = suspicion.round_start + suspicion.round_length; now < round_end)
     return round_end;
+  // If this core has not run for a while, the answers are waiting in its socket.
+  if (suspicion.round_length > Duration{} && suspect->has_unread_input() &&
+      !std::exchange(suspicion.is_deferred, true))
+    return now + qos::CoreScheduler::kStepCost / 2;
+  suspicion.is_deferred = false;
   if (suspicion.round_length == Duration{}) {
     suspicion.round_start = now;
   } else if (std::cmp_greater_equal(std::ranges::count_if(members, has_answered), quorum_count)) {

@@ -44,6 +44,7 @@ class FailureDetector {
     Duration missed_time{};
     std::uint32_t missed_round_count = 0;
     bool has_quorum = false;        // Enough other members are not late.
+    bool is_deferred = false;       // The end of the round waits for the input of this core.
     bool is_round_overdue = false;  // The quorum did not answer in time, so the round is void.
   };
 

@@ -137,14 +137,16 @@ bool Channel::is_congested() const {
 }
 
 std::uint32_t Channel::get_path_credit() const {
-  const double block_count = target_.capability.qos.reservation_iops * (get_round_trip() / 1.0s);
+  const double block_count =
+      target_.capability.qos.reservation_iops * (get_base_round_trip() / 1.0s);
   return std::min<double>(block_count, wire::kPathCreditMax);
 }
 
 bool Channel::has_overtaken(const Channel& other) const {
   const rpc::ClientConnection* const suspect = other.get_connection();
   return suspect == nullptr || !suspect->is_late() || other.connection_->is_stall_likely() ||
-         connection_->rpc.get_answered_probe_time(/*is_padded=*/false) >= suspect->get_late_since();
+         connection_->rpc.get_answered_probe_time(/*is_padded=*/false) >=
+             std::max(suspect->get_late_since(), connection_->get_silence_end());
 }
 
 bool Channel::is_slow() const {

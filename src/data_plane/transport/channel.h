@@ -58,7 +58,7 @@ class Channel : public ListNode<Channel> {
   rpc::ClientConnection* get_connection() const;
   void set_verdict(rpc::Verdict verdict);
   // Whether this shard has answered a probe that was sent during any present silence of `other`,
-  // or that silence is a stall anyway.
+  // and after its own, or that silence is a stall anyway.
   bool has_overtaken(const Channel& other) const;
   // Whether the shard reports slow media or a throttled CPU.
   bool is_slow() const;

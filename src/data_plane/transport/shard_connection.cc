@@ -102,7 +102,8 @@ void ShardConnection::on_health_change() {
   } else {
     unreachable_timer_.cancel();
     affects_all |= std::exchange(is_unreachable_, false);
-    if (const TimePoint now = timers.get_time(); stall_start_ != kNever) {
+    const TimePoint now = silence_end_ = timers.get_time();
+    if (stall_start_ != kNever) {
       const Duration stall_time = now - std::exchange(stall_start_, kNever);
       resumption_end_ = now + std::min(stall_time, kUnreachableTime) / kResumptionDivisor;
       stall_ends_ = {stall_ends_.back(), now};

@@ -23,6 +23,7 @@ class ShardConnection final : private rpc::ConnectionObserver {
   void record_stall() { stall_start_ = rpc.get_late_since(); }
   // The present silence has been found to be such a stall, or closely follows two of them.
   bool is_stall_likely() const;
+  TimePoint get_silence_end() const { return silence_end_; }
   std::uint32_t get_backlog() const;
   Duration get_media_time() const;
   void record_media_time(Duration sample);
@@ -47,6 +48,7 @@ class ShardConnection final : private rpc::ConnectionObserver {
   Duration media_time_{};
   TimePoint media_time_expiry_;
   TimePoint resumption_end_;
+  TimePoint silence_end_;
   TimePoint stall_start_ = kNever;
   std::array<TimePoint, 2> stall_ends_{kImmediately, kImmediately};  // The latest is last.
   std::uint16_t server_status_ = 0;

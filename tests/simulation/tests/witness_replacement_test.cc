@@ -91,7 +91,11 @@ TEST_F(WitnessReplacementTest, StaleReplicaAloneReplacesNothing) {
 
 // The unreachable members are only cut off from the first holder, and serve the second.
 TEST_F(WitnessReplacementTest, ProvisionalViewAcknowledgesNothing) {
-  for (const SimulatedNode* node : {&b_, &w_}) partition(h1_.get_host(), node->get_host());
+  // A witness that is outside the view would be replaced without a provisional one.
+  partition(h1_.get_host(), b_.get_host());
+  write(first_, kY);
+  cluster_.run_for(4s);
+  partition(h1_.get_host(), w_.get_host());
   partition(h2_.get_host(), a_.get_host());
   const PendingOutcome outcome = start_request(first_, Operation::kWrite, kX);
   stop_at_provisional_view();

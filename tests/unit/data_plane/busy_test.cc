@@ -16,13 +16,17 @@ struct Outcome {
 
 // Offers 12,500 writes of 16 KiB in one second, which is several times what the devices complete.
 // With `is_skewed`, only node 0 is slow, and gets one write in four at four times the rate.
-Outcome offer_writes(const qos::Settings& settings, bool bounds_latency, bool is_skewed = false) {
+Outcome offer_writes(const qos::Settings& settings, bool bounds_latency, bool is_skewed = false,
+                     std::uint64_t seed = 0) {
   TestCluster cluster;
   TestClient client{cluster,
                     TestCluster::make_lease(is_skewed ? 2 : 1, settings),
                     {.request_count_max = 20'000, .bounds_latency = bounds_latency}};
   for (std::uint32_t index = 0; index < (is_skewed ? 1 : 3); ++index)
     cluster.get_node(index).device.set_options({.latency = {.minimum = 1900us, .maximum = 1900us}});
+  // Each of these requests shifts all later random latencies.
+  for (; seed > 0; --seed) client.run(Operation::kWrite, 0, kBlockBytes);
+  client.requests.clear();
   std::vector<TimePoint> submission_times;
   for (std::uint64_t index = 0; index < 12'500; ++index) {
     const std::uint64_t chunk = is_skewed ? 2 * index + (index % 4 != 0 ? 1 : 0) : index;
@@ -52,10 +56,12 @@ TEST(BusyTest, OverloadIsRefusedWithoutLossOfGoodput) {
 }
 
 TEST(BusyTest, BacklogAtOneShardIsRefusedWhileMostRequestsAreFast) {
-  const Outcome outcome =
-      offer_writes({.reservation_iops = 250}, /*bounds_latency=*/true, /*is_skewed=*/true);
-  EXPECT_GT(outcome.busy_count, 0);
-  EXPECT_LT(outcome.longest_latency / 1ms, 20);  // Twice the target of the limit.
+  for (const int index : {0, 25, 35}) {
+    const Outcome outcome = offer_writes({.reservation_iops = 250}, /*bounds_latency=*/true,
+                                         /*is_skewed=*/true, index);
+    EXPECT_GT(outcome.busy_count, 0) << index;
+    EXPECT_LT(outcome.longest_latency / 1ms, 20) << index;  // Twice the target of the limit.
+  }
 }
 
 TEST(BusyTest, ReservationThatTheShardsCannotServeIsRefusedWithoutLossOfGoodput) {
@@ -299,10 +305,13 @@ TEST(BusyTest, LimitReturnsGraduallyAfterABacklogHasDrained) {
   const client::StallAllowance core_stalls;
   client::BacklogLimit limit{core_stalls};
   TimePoint now;
+  std::uint64_t block_count = 0;
   const auto complete_requests = [&](std::uint32_t backlog, Duration latency, Duration duration) {
     for (const TimePoint end = now + duration; now < end; now += 100us) {
-      limit.record_completion({.found_block_count = backlog, .arrival_time = now - latency},
-                              {backlog, backlog, latency}, now);
+      limit.record_completion({.found_block_count = backlog,
+                               .end_block_number = ++block_count,
+                               .arrival_time = now - latency},
+                              backlog, now);
     }
   };
   const auto is_exceeded = [&](std::uint32_t backlog) {

@@ -22,6 +22,7 @@ struct Load {
 struct LoadedVolumeOptions {
   client::VolumeOptions volume;
   std::uint64_t working_set_bytes = 6 << 20;
+  simulation::HostId host = kClientHost;
 };
 
 // A volume of three stripes on a client core of its own, which sends uniform random requests.
@@ -39,7 +40,7 @@ class LoadedVolume final : private client::VolumeObserver, private io::Poller {
         random_(to_integer(volume_id)),
         options_(options),
         process_(cluster.loop),
-        interface_(cluster.network, kClientHost),
+        interface_(cluster.network, options.host),
         engine_(client::create_engine(interface_, {.preallocated_bytes = 0})),
         volume_(
             engine_->attach(make_lease(volume_id, settings, p99_budget), options.volume, *this)) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "support/frame_client.h"
 #include "unit/data_plane/loaded_volume.h"
 
 namespace keel::data_plane_test {
@@ -26,8 +27,16 @@ class ManyConnectionsTest : public testing::Test {
   // Returns the requests of the second in which a node is killed.
   LoadedVolume::Result run_kill(const Load& load) {
     // Each simulated client slows every step of the simulation, so most are only connections.
-    for (std::size_t index = 0; index < 3 * kConnectionCount; ++index)
-      idle_sockets_.push_back(idle_interface_.connect(TestCluster::get_endpoint(index % 3)));
+    idle_process_.add_poller(idle_interface_);
+    idle_process_.add_poller(idle_core_);
+    idle_core_.run_timers(cluster_.loop.get_time());
+    for (std::size_t index = 0; index < 3 * kConnectionCount; ++index) {
+      idle_connections_.emplace_back(idle_client_, idle_buffers_,
+                                     TestCluster::get_endpoint(index % 3), nullptr);
+      cluster_.loop.run_for(100us);
+    }
+    cluster_.loop.run_for(100ms);
+    EXPECT_TRUE(std::ranges::all_of(idle_connections_, &test::FrameClient::is_connected));
     for (LoadedVolume& volume : volumes_) volume.set_load(load);
     cluster_.loop.run_for(300ms);
     for (LoadedVolume& volume : volumes_) volume.take_result();
@@ -46,7 +55,11 @@ class ManyConnectionsTest : public testing::Test {
 
   TestCluster cluster_{std::uint64_t{512} << 20, 16 << 20, media::kNvmeProfile};
   simulation::NetworkInterface idle_interface_{cluster_.network, kClientHost};
-  std::vector<std::unique_ptr<io::Socket>> idle_sockets_;
+  simulation::Process idle_process_{cluster_.loop};
+  qos::CoreScheduler idle_core_;
+  BufferPool idle_buffers_;
+  rpc::Client idle_client_{idle_core_, idle_buffers_, idle_interface_, {}};
+  std::deque<test::FrameClient> idle_connections_;
   std::deque<LoadedVolume> volumes_;
 };
 

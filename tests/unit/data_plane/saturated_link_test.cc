@@ -160,12 +160,20 @@ TEST_F(SaturatedLinkTest, ReadsKeepTheirBudgetOnAGigabitLinkOnceTheImportsHaveCo
   EXPECT_GE(2 * write_count * kChunkBytes, 0.9 * 4 * 125'000'000);
 }
 
-// Until its window has shrunk, an import has one whole request in flight for each stripe.
 TEST_F(SaturatedLinkTest, ReadsKeepTheirBudgetBesideImportsOnAGigabitLink) {
   start_imports(/*read_share=*/0, 125'000'000);
-  const std::int64_t p99_us = measure_read_p99_us(2s);
-  EXPECT_LE(p99_us, 5 * kBudget / 1us);
-  test::allow_known_issue([&] { EXPECT_LE(p99_us, kBudget / 1us); });
+  EXPECT_LE(measure_read_p99_us(2s), kBudget / 1us);
+}
+
+// Each of their connections keeps at least the smallest window in the link's queue.
+TEST_F(SaturatedLinkTest, ReadsKeepTheirBudgetBesideManyImportsOnAGigabitLink) {
+  cluster_.network.set_options(kGigabitLink);
+  add_volumes(25, 1 << 20);
+  volumes_.front().set_load({.rate_iops = 200, .read_share = 1});
+  saturate_link(/*first_import_index=*/1);
+  const std::int64_t p99_us = measure_read_p99_us(1s);
+  EXPECT_LE(p99_us, 3 * kBudget / 1us);
+  test::expect_known_issue([&] { EXPECT_LE(p99_us, kBudget / 1us); });
 }
 
 TEST_F(SaturatedLinkTest, RecoveryGetsItsReservationBesideImportsOnAGigabitLink) {
@@ -237,14 +245,13 @@ TEST_F(SaturatedLinkTest, NodeRejoinsWithinTenSecondsOverASlowLink) {
   EXPECT_EQ(count_degraded_stripes(), 0);
 }
 
-// The load needs 60% of the link. Hedges and repeated datagrams fill the rest for a few seconds.
+// The load needs 60% of the link.
 TEST_F(SaturatedLinkTest, ReadsKeepTheirBudgetWhenALinkBecomesSlow) {
   add_volumes(30, 24 * kChunkBytes);
   for (LoadedVolume& volume : volumes_) volume.set_load({.rate_iops = 50, .read_share = 0.7});
   cluster_.loop.run_for(1s);
   cluster_.network.set_options({.link_bytes_per_second = 14'000'000});
-  const std::int64_t p99_us = measure_read_p99_us(10s);
-  test::allow_known_issue([&] { EXPECT_LE(p99_us, kBudget / 1us); });
+  EXPECT_LE(measure_read_p99_us(10s), kBudget / 1us);
 }
 
 // A degraded stripe cannot bypass a member, so each silence that counts is a failover.

@@ -113,12 +113,13 @@ TEST_F(TimerPollTest, ShortWaitsInOtherContextsKeepTheCatchUpTimeOfALongPause) {
 
 TEST_F(TimerPollTest, SilentNodeDelaysAWriteByAFewTicks) {
   constexpr Duration kLongTickInterval = 250ms;
-  // The estimate of the round trip comes to include the tick.
+  // The estimate of the round trip must not come to include the tick.
   Duration normal_latency{};
   for (int count = 0; count < 40; ++count) normal_latency = measure_write(kLongTickInterval);
   cluster_.get_node(0).process.set_paused(true);
   const Duration delay = measure_write(kLongTickInterval) - normal_latency;
   // The failure timeout, and a tick for each round trip of the failover.
+  EXPECT_LE(delay / 1ms, 7 * kLongTickInterval / 1ms);
   test::expect_known_issue([&] { EXPECT_LE(delay / 1ms, (100ms + 4 * kLongTickInterval) / 1ms); });
 }
 
