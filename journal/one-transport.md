@@ -3,7 +3,7 @@
 ## The problem
 One frame order spans TCP and UDP, under six flow controls, five round-trip estimates, seven health states and 58 tuned
 durations. Datagrams rely on IP fragments, nothing authenticates a packet, and a fleet with slow machines had thousands
-of failovers without a fault. `src/data_plane/rpc` is the replacement, and is not selected yet.
+of failovers without a fault. `src/data_plane/rpc` replaced it.
 [docs/design/rpc.md](../docs/design/rpc.md) describes it. [The window](congestion-window.md) and
 [the MAC](packet-authentication.md) have their own entries. It has seven tuned durations, and derives the others.
 
@@ -84,17 +84,14 @@ in phases of 2 s, three alternating runs on a quiet machine gave:
 | Sequential 1 MiB reads, GiB/s | 5.6, 6.1, 5.4 | 3.4, 3.6, 3.6 | 0.64 |
 | Sequential 1 MiB writes | 2.6, 2.9, 2.3 | 1.8, 1.6, 1.9 | 0.68 |
 
-**The switch must keep 0.9 of these, so this blocks it.** These runs were not profiled. In the order of their promise:
+The switch had to keep 0.9 of these. These runs were not profiled. The ideas at that time, in the order of their promise:
 - Give bulk channels a TCP stream, with one tag for each 64 KiB and blocks sent from their buffers and parsed in place.
   Only the tag is then added: about 3 µs to the 8 to 22 that a transfer costs, or 12 without AVX-512.
 - Let the port send from the messages' buffers, and keep messages of one block in one packet, which saves both copies.
 - Bring back the wait for a full batch on a busy core. The prototype only waits for a request's slack.
 
 ## The holder and the shard over it
-`experiments/rpc-switch.patch` puts `Channel` and the shard on the module, and deletes the old layer: 2,700 lines less and
-340 more. The module has 3,600, so the request path does not yet end with fewer lines.
-
-The simulator passed 6,000 seeds with it at the first attempt, with reads that overtake writes. The scripted tests and
+A prototype put `Channel` and the shard on the module. The simulator passed 6,000 seeds with it at the first attempt, with reads that overtake writes. The scripted tests and
 real processes then found what the design lacked. All of this is fixed in the module:
 
 | Finding | Fix |
@@ -113,36 +110,53 @@ latency above 10 ms for a queue. With 60 ms there, they reached their rate, and 
 overloaded machine. So the transport alone does not make that case pass.
 
 ## The switch
-First bring the bulk rates to 0.9 of today's, as above. Then:
 
-1. Apply the patch. `Channel` maps frames to messages. Everything but reads and lists is ordered, in both directions, and
-   a read follows its channel's last `open`. A closed channel still gets its replies, and `close` has one.
-2. A request is prompt if it is reserved, if it conforms and has at most five blocks, or if it is an `open`, a `promise`
-   or an `accept`. Large conforming requests must not be: their bursts of 4 MiB made a queue of 54 ms. Give
-   `is_reserved` a field; the patch borrows `protocol_version`. Pulls within the recovery reservation must be prompt too,
-   which the patch lacks. Remove the checksum, the version and the frame counts from `FrameHeader`.
-3. Add the shard's proof, which the patch lacks: the reply to `open` carries the HMAC of `server_challenge` under the
-   signature, and a wrong one calls `reset()`. Until then, only the shard has excluded a man in the middle.
-4. Delete what the patch only stubs: `client::CongestionWindow`, `StartupWindow`, `QueueState`, the network window of
-   `PullPacer`, `slow_link_end`, `skips_startup_window`, `kHello` and `kPing`.
-5. `BacklogLimit` and its detector of standing queues must subtract `get_base_round_trip()`, and count a stall of the link
-   for nothing. A channel's credit of 128 blocks must grow to the reservation times the round trip.
-6. Export `rpc::Statistics` as metrics. Pass the feature levels in `Offer`, and send by the lower of the agreed level and
-   the cluster's. Tell operators to open UDP and TCP on a shard's port, and rewrite the threat model.
-7. Tests. The patch deletes those of the old layer, `shard_test.cc`, `congestion_test.cc` and `bench/probe`, which speak
-   raw frames. The fuzzers `shard` and `client` and some cluster tests do too. Port them to a `Client`.
+With the prototype, 34 of the 545 tests of `data_plane_test` and `simulation_test` failed. Most were about windows, `busy` and
+failure detection, which have their own entries. This section has the rest.
 
-With the patch, 34 of the 545 tests of `data_plane_test` and `simulation_test` fail:
+**The shard's proof.** The reply to `open` has the HMAC of `server_challenge` under the capability's signature, and a channel
+sends nothing else before it has verified that. Refusals carry no proof: a shard that rejects the client's proof has no common
+key to prove anything with, and a false refusal does no more than dropped packets.
 
-| Tests | Cause |
+**A reply repeats its request's urgency.** The prototype derived the urgency from the header on both sides. The client counts its
+unanswered requests by urgency, so two releases with different rules would have ended each other's connections. Now the rule exists
+only in the client.
+
+**Capabilities are numbered fields.** The signature covered the raw struct, so any new field would have invalidated every lease
+during a rolling upgrade. A version byte before a fixed layout needs one encoder for each level. CBOR, which the records use, would
+have put a general parser before authentication on the shard's core. Fields of nine bytes that are omitted when zero need one list
+for both directions, and the decoder checks canonicity by encoding again. A test flips every byte of the struct, which finds a
+field without a number.
+
+**A reset is now the ends' business.** The simulator's `reset` closed TCP connections, and after the switch it did nothing: 6,000
+seeds passed without that fault. Only six scripted tests noticed, because a write that they meant
+to lose arrived after the partition. No packet can end a connection without its key, so `Shard` and `Engine` have
+`reset_connections`, which the simulated network calls. With it, those six passed unchanged.
+
+**Idle cores still send.** [The agent's offload](send-offload.md#over-udp) knew only TCP, and had silently become dead code.
+
+| Test of a deleted mechanism | Replacement |
 |---|---|
-| `IsolationTest`, `DatagramTest`, `ReadLeaseTest`, two of `FullStoreTest` | They count connections or packets, or skip the startup window |
-| `LateReplicaTest` | A killed node now stalls for 2 ms and is left after 40, where TCP's reset was immediate. The quicker bypass of a replica that stalls often, and the pause after a resumption, are gone. Under heavy loss, the longest request takes 0.9 s, not 0.4 |
-| Eight of `SaturatedLinkTest` | Recovery and deep queues get 0.4 to 0.85 of their reservations beside imports, which steps 2 and 4 should mend. Reads beside a rejoin at 20 MB/s have a p99 of 7.6 ms, not 5. One test expects degraded stripes |
-| `ManyConnectionsTest` | A p99 of 2.4 ms in the second of a kill, probably for the same reason. Its known issue no longer shows in the other case |
-| Five of `ScheduleTest`, one of `ResizeTest` | They wait for a sync. In the one that was traced, `isolate` relies on a TCP reset to lose a write, which now arrives after the partition, so no sync is needed. The fixture must end the rpc connections |
-| `BusyTest` with rare polls (1.3 s, not 0.1), and single tests of `BurstTest`, `AccountingTest` and `SlowBadSectorTest` | Not diagnosed |
+| `IsolationTest`: three tests that counted connections | One connection, no reordering or failover beside bulk writes; a lost write of a lower tier does not delay a tighter one |
+| `FullStoreTest`: a stale tail behind blocked replies | A window does not open without acknowledgments, so the other replica is paused instead |
+| `PacketPortTest`, `SimulatedLinkTest`: IP fragments | None are sent. `test_transport.py` checks the kernel's counters |
+| `tests/unit/transport`, `PingBudgetTest` | `rpc_test` |
 
-Two things deserve a look before the switch. A killed process is no longer seen at once; the port could report ICMP's
-"port unreachable" as a hint that shortens the first rounds. And receive times from the kernel would take both cores'
-delays out of the window's samples.
+The first search for the MTU can end at 1,500 on a path that reorders, because the answer to the smaller probe makes the larger one a
+replay. The next sweep repairs that after a second, so it stayed.
+
+## Size
+
+The request path is `qos`, `rpc`, `transport`, `replication`, `shard` and `client`. Constants are the lines that define a
+`constexpr` value, and durations those with `constexpr Duration`; the plan's count of the first row was 210.
+
+| | Lines | Constants | Durations |
+|---|---|---|---|
+| b1c60a04 | 17,729 | 369 | 205 |
+| Before the switch, with both transports | 22,193 | 428 | 215 |
+| After it | 20,309 | 347 | 150 |
+
+**Both targets are missed:** fewer lines than b1c60a04, and half of its durations. The new transport is larger than the old one, 4,500 lines against 2,800,
+because it does what TCP did, and authenticates. Three copies, conversions and damage tables added to the other modules meanwhile.
+The transport's durations fell from 46 to 17. Most of the others belong to the scheduler, the caps and the scrubber, which the
+switch did not touch: `qos` alone has 57.

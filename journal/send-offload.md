@@ -118,3 +118,21 @@ function above 5%, 25% AES, 9% kernel and 6% CRC32C.
 | Issue steps of 40 µs | Within 2% |
 | `-O3 -flto` for the 37 files of the request path | 246, 269 and 286 against 235, 244 and 356 kIOPS. Keel's samples ÷ those of AES fell from 2.07 to 1.9, which is 4% of the core |
 | Idle cores encrypt too | Not built. It would free about 40% of the core for writes, but reads are as slow as writes now, and would gain nothing |
+
+## Over UDP
+
+The [new transport](one-transport.md) sends datagrams, so the offload of TCP sockets had nothing left to do. Now a core hands whole
+`sendmmsg` batches to a queue of four. That needs no partial sends, no errors and no care for `recv`, and has half the code. One core
+sends from a queue at a time, because the shard would take overtaken packets for lost; so a second idle core no longer helps one volume.
+A conforming request first sends what is still queued. Packets are copied into the batch, as they were before
+[sending from the ciphertext](#sending-from-the-ciphertext), because each has a tag.
+
+One volume through vhost-user-blk on three `ram` shards, with agents of one and two cores in three alternating runs of 2 s. The seven CPUs
+were reserved, and the guest's others overloaded. The transport still had GMAC.
+
+| | One core | With an idle core |
+|---|---|---|
+| 4 KiB writes at depth 256, kIOPS | 225, 234, 234 | 282, 279, 327 |
+| 1 MiB writes at depth 16, GB/s | 1.35, 1.56, 1.52 | 1.89, 2.12, 2.02 |
+
+The old transport was not measured in the same run.

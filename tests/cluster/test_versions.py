@@ -84,7 +84,7 @@ def make_unknown_connection(probe):
     return make_packet(UNKNOWN_CONNECTION, probe[-20:-16], probe[-16:])
 
 
-def test_shard_of_an_unknown_version_is_logged_once(cluster):
+def test_shard_of_an_unknown_version_is_logged_once_and_gets_no_request(cluster):
     disk = create_filled_volume(cluster)
     node = cluster.get_stripe_nodes("data")[0]
     shard, = tomllib.loads(cluster.get_config_path(node).read_text())["shard"]
@@ -94,11 +94,12 @@ def test_shard_of_an_unknown_version_is_logged_once(cluster):
         port.bind(address)
         port.settimeout(TIMEOUT_SECONDS)
         disk.write_random_blocks(1)
-        hello_count = 0
-        while hello_count < 3:
+        refused_clients = []
+        while len(refused_clients) < 3:
             packet, client = port.recvfrom(1 << 16)
+            assert packet[0] == HELLO or client not in refused_clients
             if packet[0] == HELLO:
-                hello_count += 1
+                refused_clients.append(client)
                 port.sendto(make_refusal(packet), client)
             elif packet[0] == PROBE:
                 port.sendto(make_unknown_connection(packet), client)
