@@ -5,6 +5,8 @@ metadata:
   name: keel-csi-controller
 spec:
   replicas: 2  # One must outlive a machine, to take that machine's volumes from it.
+  strategy:
+    rollingUpdate: {maxSurge: 0, maxUnavailable: 1}
   selector:
     matchLabels: {app: keel-csi-controller}
   template:
@@ -13,14 +15,12 @@ spec:
     spec:
       serviceAccountName: keel-csi-controller
       priorityClassName: system-cluster-critical
-      topologySpreadConstraints:
-        - maxSkew: 1
-          topologyKey: kubernetes.io/hostname
-          whenUnsatisfiable: DoNotSchedule
-          nodeTaintsPolicy: Honor
-          matchLabelKeys: [pod-template-hash]
-          labelSelector:
-            matchLabels: {app: keel-csi-controller}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {app: keel-csi-controller}
       containers:
         - name: plugin
           image: keel-csi
@@ -53,7 +53,13 @@ spec:
           volumeMounts: [{name: socket, mountPath: /csi}]
         - name: snapshotter
           image: registry.k8s.io/sig-storage/csi-snapshotter:v8.4.0
-          args: [--csi-address=/csi/csi.sock, --leader-election, --timeout=60s]
+          args:
+            - --csi-address=/csi/csi.sock
+            - --leader-election
+            - --timeout=60s
+            # true serves VolumeGroupSnapshots. It is off because the sidecar then needs their
+            # resource definitions, so turn it on where they are installed. See journal/csi.md.
+            - --feature-gates=CSIVolumeGroupSnapshot=false
           volumeMounts: [{name: socket, mountPath: /csi}]
       volumes:
         - {name: socket, emptyDir: {}}
@@ -95,6 +101,12 @@ rules:
     verbs: [get, list, watch]
   - apiGroups: [snapshot.storage.k8s.io]
     resources: [volumesnapshotcontents, volumesnapshotcontents/status]
+    verbs: [get, list, watch, update, patch]
+  - apiGroups: [groupsnapshot.storage.k8s.io]
+    resources: [volumegroupsnapshotclasses]
+    verbs: [get, list, watch]
+  - apiGroups: [groupsnapshot.storage.k8s.io]
+    resources: [volumegroupsnapshotcontents, volumegroupsnapshotcontents/status]
     verbs: [get, list, watch, update, patch]
 ---
 apiVersion: rbac.authorization.k8s.io/v1

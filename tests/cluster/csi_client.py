@@ -28,7 +28,14 @@ SHARED_MESSAGES = {
     "ControllerGetVolumeRequest": "VolumeSelector",
     "ControllerGetVolumeResponse": "VolumeEntry",
     "CreateSnapshotResponse": "SnapshotEntry",
+    "GetSnapshotResponse": "SnapshotEntry",
+    "GetSnapshotRequest": "SnapshotSelector",
     "DeleteSnapshotRequest": "SnapshotSelector",
+    "GroupControllerGetCapabilitiesResponse": "Capabilities",
+    "CreateVolumeGroupSnapshotResponse": "GroupSnapshotEntry",
+    "GetVolumeGroupSnapshotResponse": "GroupSnapshotEntry",
+    "GetVolumeGroupSnapshotRequest": "GroupSnapshotSelector",
+    "DeleteVolumeGroupSnapshotRequest": "GroupSnapshotSelector",
 }
 
 
@@ -72,6 +79,7 @@ class CsiClient:
     def send_request(self, method, request):
         """Returns the encoded response. A broken connection has the code DISCONNECTED."""
         service = ("Identity" if method in IDENTITY_METHODS
+                   else "GroupController" if "Group" in method
                    else "Node" if method.startswith("Node") else "Controller")
         frame = base64.b64encode(struct.pack(">BI", 0, len(request)) + request).decode()
         output = self.run_script(f"""
@@ -103,6 +111,10 @@ class CsiClient:
 
     def create_snapshot(self, volume_id, name):
         return self.call("CreateSnapshot", source_volume_id=volume_id, name=name).snapshot
+
+    def create_group(self, name, *volume_ids):
+        return self.call("CreateVolumeGroupSnapshot", name=name,
+                         source_volume_ids=volume_ids).group_snapshot
 
     def expand_volume(self, volume_id, size_bytes):
         return self.call("ControllerExpandVolume", volume_id=volume_id,

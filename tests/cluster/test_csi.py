@@ -112,9 +112,10 @@ def test_plugins_describe_themselves_and_refuse_other_calls(plugin, shared_clust
     info = plugin.call("GetPluginInfo")
     assert info.name == "csi.keel"
     assert info.vendor_version in shared_cluster.run_keel("--version").stdout
-    assert list_types(plugin.call("GetPluginCapabilities")) == [1, -1]
+    assert list_types(plugin.call("GetPluginCapabilities")) == [1, 3, -1]
+    assert list_types(plugin.call("GroupControllerGetCapabilities")) == [1]
     assert list_types(plugin.call("ControllerGetCapabilities")) == [
-        1, 2, 3, 4, 5, 6, 7, 9, 10, 12, 13, 14]
+        1, 2, 3, 4, 5, 6, 7, 9, 10, 12, 13, 14, 15]
     with expect_error("UNIMPLEMENTED"):
         plugin.call("NodeGetInfo")
     with expect_error("INVALID_ARGUMENT", "malformed"):
@@ -131,7 +132,8 @@ def test_plugins_describe_themselves_and_refuse_other_calls(plugin, shared_clust
     for client, methods in (
             (plugin, "CreateVolume DeleteVolume ControllerPublishVolume ControllerUnpublishVolume "
                      "ValidateVolumeCapabilities ControllerExpandVolume ControllerModifyVolume "
-                     "ControllerGetVolume CreateSnapshot DeleteSnapshot"),
+                     "ControllerGetVolume CreateSnapshot GetSnapshot DeleteSnapshot "
+                     "CreateVolumeGroupSnapshot GetVolumeGroupSnapshot DeleteVolumeGroupSnapshot"),
             (node, "NodeStageVolume NodeUnstageVolume NodePublishVolume NodeUnpublishVolume "
                    "NodeGetVolumeStats NodeExpandVolume")):
         for method in methods.split():
@@ -233,6 +235,7 @@ def test_snapshots_and_clones_have_their_data_and_outlive_their_volume(plugin, t
     assert (snapshot.source_volume_id, snapshot.size_bytes) == ("source", MIB)
     assert snapshot.ready_to_use and abs(snapshot.creation_time.seconds - time.time()) < 600
     assert plugin.create_snapshot("source", "first") == snapshot
+    assert plugin.call("GetSnapshot", snapshot_id=snapshot.snapshot_id).snapshot == snapshot
     snapshot_data = bytes(disk.expected_data)
     disk.fill_volume()
 
@@ -270,6 +273,59 @@ def test_snapshots_and_clones_have_their_data_and_outlive_their_volume(plugin, t
     disk.verify_volume()
     disk.connect(tenant.attach_volume("restored"))
     assert disk.read_range(0, 2 * MIB) == snapshot_data + bytes(MIB)
+
+
+def select_group(group):
+    return {"group_snapshot_id": group.group_snapshot_id,
+            "snapshot_ids": [snapshot.snapshot_id for snapshot in group.snapshots]}
+
+
+def test_group_is_created_restored_and_deleted_as_a_whole(plugin, tenant):
+    for volume_id in "data", "log":
+        plugin.create_volume(volume_id, MIB)
+    disk = CheckedDisk(tenant.attach_volume("log"))
+    disk.fill_volume()
+    with expect_error("NOT_FOUND"):
+        plugin.create_group("monday", "data", "absent")
+    group = plugin.create_group("monday", "data", "log")
+    assert group.ready_to_use and plugin.create_group("monday", "log", "data") == group
+    assert [(snapshot.snapshot_id, snapshot.group_snapshot_id) for snapshot in group.snapshots] == [
+        (snapshot_id, group.group_snapshot_id) for snapshot_id in ("data@monday", "log@monday")]
+    assert plugin.call("GetVolumeGroupSnapshot", **select_group(group)).group_snapshot == group
+    with expect_error("ALREADY_EXISTS"):
+        plugin.create_group("monday", "data")
+    with expect_error("INVALID_ARGUMENT", "belongs to a group"):
+        plugin.call("DeleteSnapshot", snapshot_id="log@monday")
+    with expect_error("INVALID_ARGUMENT", "snapshot_ids"):
+        plugin.call("DeleteVolumeGroupSnapshot", group_snapshot_id=group.group_snapshot_id,
+                    snapshot_ids=["log@monday"])
+
+    plugin.call("DeleteVolume", volume_id="data")
+    plugin.create_volume("restored", MIB,
+                         volume_content_source={"snapshot": {"snapshot_id": "log@monday"}})
+    for _ in range(2):
+        plugin.call("DeleteVolumeGroupSnapshot", **select_group(group))
+    with expect_error("NOT_FOUND"):
+        plugin.call("GetVolumeGroupSnapshot", **select_group(group))
+    assert (tenant.list_volume_names(), plugin.list_ids("snapshot")) == (["log", "restored"], [[]])
+    disk.connect(tenant.attach_volume("restored"))
+    disk.verify_volume()
+
+
+def test_change_of_copies_succeeds_only_once_it_is_complete(start_cluster, start_plugin):
+    cluster = start_cluster(media="ram", nodes=5)
+    plugin = start_plugin("controller", cluster.config_path)
+    plugin.create_volume("data", MIB)
+
+    def try_modification():
+        try:
+            plugin.call("ControllerModifyVolume", volume_id="data",
+                        mutable_parameters={"copies": "3"})
+            return True
+        except CallError as error:
+            assert str(error).startswith("UNAVAILABLE")
+    wait_until(try_modification, "the volume is converted")
+    assert cluster.query_json("volume", "show", "data")["copy_count"] == 3
 
 
 def test_pages_list_each_object_once(plugin):
@@ -410,7 +466,10 @@ def test_each_call_completes_after_a_crash_at_each_of_its_changes(tenant, start_
     assert call_until_complete(plugin.call, "DeleteSnapshot", snapshot_id="source@first") == 2
     assert tenant.list_volume_names() == ["clone"]
     assert tenant.get_volume("clone")["size_bytes"] == 2 * MIB
+    assert call_until_complete(plugin.create_group, "group", "clone") == 1
+    selector = select_group(plugin.create_group("group", "clone"))
     assert call_until_complete(plugin.call, "DeleteVolume", volume_id="clone") == 1
+    assert call_until_complete(plugin.call, "DeleteVolumeGroupSnapshot", **selector) == 2
     assert tenant.list_volume_names() == []
 
 

@@ -15,7 +15,6 @@ constexpr std::size_t kHashBytes = 16;
 constexpr char kDeletedLabelKey[] = "csi/deleted";
 // No result of derive_name starts with it.
 constexpr std::string_view kTemporarySnapshotPrefix = "csi-clone:";
-constexpr Duration kSnapshotPollInterval = 100ms;
 
 // DeleteVolume marks and DeleteSnapshot deletes before it calls this, so that of two concurrent
 // calls at least one sees the other's change.
@@ -96,6 +95,11 @@ std::optional<api::SnapshotInfo> find_snapshot(api::ControlClient& client,
   return find_object([&] { return client.get_snapshot(api::parse_snapshot_name(snapshot_id)); });
 }
 
+api::SnapshotInfo get_snapshot(api::ControlClient& client, const std::string& snapshot_id) {
+  if (auto snapshot = find_snapshot(client, snapshot_id)) return std::move(*snapshot);
+  throw Error(StatusCode::kNotFound, fmt::format("snapshot \"{}\" does not exist", snapshot_id));
+}
+
 api::SnapshotInfo ensure_snapshot(api::ControlClient& client, const api::SnapshotName& name) {
   // A pending one is that of an interrupted call. It completes, or is deleted at kSnapshotTimeout.
   while (const std::optional<api::SnapshotInfo> snapshot = find_snapshot(client, to_string(name))) {
@@ -112,6 +116,10 @@ api::SnapshotInfo ensure_snapshot(api::ControlClient& client, const api::Snapsho
 void delete_snapshot(api::ControlClient& client, const std::string& snapshot_id) {
   const std::optional<api::SnapshotName> name = api::split_snapshot_name(snapshot_id);
   if (!name) return;
+  if (const auto snapshot = find_snapshot(client, snapshot_id); snapshot && snapshot->group_id) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("snapshot \"{}\" belongs to a group; delete that", snapshot_id));
+  }
   find_object([&] {
     client.delete_snapshot(*name);
     logging::log_info("deleted a snapshot", {{"snapshot", snapshot_id}});

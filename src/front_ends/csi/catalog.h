@@ -9,6 +9,8 @@
 // VOLUME@SNAPSHOT. Functions throw Error.
 namespace keel::csi {
 
+inline constexpr Duration kSnapshotPollInterval = 100ms;
+
 // Returns nothing if the object does not exist. The same holds if no object can have its name.
 template <typename Getter>
 auto find_object(Getter get_object) -> std::optional<decltype(get_object())> try {
@@ -42,9 +44,10 @@ bool is_temporary(const api::SnapshotInfo& snapshot);
 std::string get_snapshot_id(const api::SnapshotInfo& snapshot);
 std::optional<api::SnapshotInfo> find_snapshot(api::ControlClient& client,
                                                const std::string& snapshot_id);
+api::SnapshotInfo get_snapshot(api::ControlClient& client, const std::string& snapshot_id);
 // Creates the snapshot unless it exists, and returns once it is complete.
 api::SnapshotInfo ensure_snapshot(api::ControlClient& client, const api::SnapshotName& name);
-// Succeeds if there is no such snapshot.
+// Succeeds if there is no such snapshot. Throws kInvalidArgument for a member of a group.
 void delete_snapshot(api::ControlClient& client, const std::string& snapshot_id);
 
 }  // namespace keel::csi

@@ -6,6 +6,7 @@
 #include "common/base/geometry.h"
 #include "common/config/units.h"
 #include "front_ends/csi/call.h"
+#include "front_ends/csi/catalog.h"
 #include "front_ends/csi/file_system.h"
 
 namespace keel::csi {
@@ -42,6 +43,8 @@ bool apply_mutable_parameter(const std::string& key, const std::string& value,
   };
   if (key == "tier") {
     update.tier = value;
+  } else if (key == "copies") {
+    update.copy_count = parse_integer<std::uint32_t>(key, value);
   } else if (key == "reservationIops") {
     set_rate(api::Rate::kReservationIops, update.reservation_iops);
   } else if (key == "limitIops") {
@@ -59,7 +62,7 @@ bool apply_mutable_parameter(const std::string& key, const std::string& value,
 void apply_mutable_parameters(const Parameters& parameters, api::UpdateVolumeRequest& update) {
   for (const auto& [key, value] : parameters) {
     if (!key.starts_with(kKubernetesPrefix) && !apply_mutable_parameter(key, value, update))
-      reject_parameter(key, "tier, reservationIops, limitIops, limitBandwidth or weight");
+      reject_parameter(key, "tier, copies, reservationIops, limitIops, limitBandwidth or weight");
   }
 }
 
@@ -112,18 +115,17 @@ api::CreateVolumeRequest parse_creation_parameters(const Parameters& parameters,
   for (const auto& [key, value] : parameters) {
     if (key == "stripes") {
       creation.stripe_count = parse_integer<std::uint32_t>(key, value);
-    } else if (key == "copies") {
-      creation.copy_count = parse_integer<std::uint32_t>(key, value);
     } else if (key.starts_with(kClaimPrefix)) {
       creation.labels.push_back({key.substr(kKubernetesPrefix.size()), value});
     } else if (!key.starts_with(kKubernetesPrefix) &&
                !apply_mutable_parameter(key, value, settings)) {
       reject_parameter(
-          key, "tier, reservationIops, limitIops, limitBandwidth, weight, stripes or copies");
+          key, "tier, copies, reservationIops, limitIops, limitBandwidth, weight or stripes");
     }
   }
   apply_mutable_parameters(mutable_parameters, settings);
   creation.tier = settings.tier;
+  creation.copy_count = settings.copy_count;
   creation.reservation_iops = settings.reservation_iops;
   creation.limit_iops = settings.limit_iops;
   creation.limit_bytes_per_second = settings.limit_bytes_per_second;
@@ -140,6 +142,24 @@ api::UpdateVolumeRequest parse_mutable_parameters(const Parameters& parameters) 
 void validate_snapshot_parameters(const Parameters& parameters) {
   for (const auto& [key, value] : parameters)
     if (!key.starts_with(kKubernetesPrefix)) reject_parameter(key, "none for a snapshot");
+}
+
+v1::Timestamp make_timestamp(std::uint64_t unix_time_ms) {
+  v1::Timestamp timestamp;
+  timestamp.set_seconds(unix_time_ms / 1000);
+  timestamp.set_nanos(unix_time_ms % 1000 * 1'000'000);
+  return timestamp;
+}
+
+v1::Snapshot describe_snapshot(const api::SnapshotInfo& info) {
+  v1::Snapshot snapshot;
+  snapshot.set_snapshot_id(get_snapshot_id(info));
+  snapshot.set_source_volume_id(info.volume_name);
+  snapshot.set_size_bytes(info.size_bytes);
+  *snapshot.mutable_creation_time() = make_timestamp(info.creation_time_ms);
+  snapshot.set_ready_to_use(!info.is_pending);
+  if (info.group_id) snapshot.set_group_snapshot_id(api::format_group_id(*info.group_id));
+  return snapshot;
 }
 
 std::string format_page_token(const std::string& last_id) {

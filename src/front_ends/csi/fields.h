@@ -2,9 +2,10 @@
 
 #include <csi.pb.h>
 
+#include "control_plane/api/snapshot.h"
 #include "control_plane/api/volume.h"
 
-// The fields that several requests share. Functions throw CallError or Error.
+// The fields that several messages share. Functions throw CallError or Error.
 namespace keel::csi {
 
 using Parameters = google::protobuf::Map<std::string, std::string>;
@@ -23,6 +24,9 @@ api::CreateVolumeRequest parse_creation_parameters(const Parameters& parameters,
 api::UpdateVolumeRequest parse_mutable_parameters(const Parameters& parameters);
 // Accepts only those that Kubernetes adds.
 void validate_snapshot_parameters(const Parameters& parameters);
+
+v1::Timestamp make_timestamp(std::uint64_t unix_time_ms);
+v1::Snapshot describe_snapshot(const api::SnapshotInfo& info);
 
 // A token names the last entry of the previous page, so it outlives that entry and this process.
 std::string format_page_token(const std::string& last_id);

@@ -29,7 +29,8 @@ void add_identity_service(Methods& methods) {
   // It calls no daemon, because a restart of the plugin would not end their outage.
   add_constant_method(methods, "Identity/Probe", v1::Empty{});
 
-  v1::Capabilities plugin = make_capabilities({v1::PluginCapability::CONTROLLER_SERVICE});
+  v1::Capabilities plugin = make_capabilities(
+      {v1::PluginCapability::CONTROLLER_SERVICE, v1::PluginCapability::GROUP_CONTROLLER_SERVICE});
   plugin.add_capabilities()->mutable_volume_expansion()->set_type(v1::PluginCapability::ONLINE);
   add_constant_method(methods, "Identity/GetPluginCapabilities", plugin);
 
@@ -41,7 +42,11 @@ void add_identity_service(Methods& methods) {
                          Controller::CREATE_DELETE_SNAPSHOT, Controller::LIST_SNAPSHOTS,
                          Controller::CLONE_VOLUME, Controller::EXPAND_VOLUME,
                          Controller::LIST_VOLUMES_PUBLISHED_NODES, Controller::GET_VOLUME,
-                         Controller::SINGLE_NODE_MULTI_WRITER, Controller::MODIFY_VOLUME}));
+                         Controller::SINGLE_NODE_MULTI_WRITER, Controller::MODIFY_VOLUME,
+                         Controller::GET_SNAPSHOT}));
+  add_constant_method(
+      methods, "GroupController/GroupControllerGetCapabilities",
+      make_capabilities({v1::GroupControllerCapability::CREATE_DELETE_GET_VOLUME_GROUP_SNAPSHOT}));
   using Node = v1::NodeCapability;
   add_constant_method(methods, "Node/NodeGetCapabilities",
                       make_capabilities({Node::STAGE_UNSTAGE_VOLUME, Node::GET_VOLUME_STATS,

@@ -16,6 +16,7 @@ void add_volume_methods(Methods& methods, api::ControlClient& client);
 void add_publication_methods(Methods& methods, api::ControlClient& client);
 void add_snapshot_methods(Methods& methods, api::ControlClient& client);
 
+void add_group_controller_service(Methods& methods, api::ControlClient& client);
 void add_node_service(Methods& methods, api::ControlClient& client,
                       const config::ClientConfig& config);
 

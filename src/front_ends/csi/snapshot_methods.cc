@@ -9,15 +9,9 @@ namespace {
 
 using Snapshots = std::vector<api::SnapshotInfo>;
 
-v1::SnapshotEntry describe_snapshot(const api::SnapshotInfo& info) {
+v1::SnapshotEntry make_entry(const api::SnapshotInfo& snapshot) {
   v1::SnapshotEntry entry;
-  v1::Snapshot& snapshot = *entry.mutable_snapshot();
-  snapshot.set_snapshot_id(get_snapshot_id(info));
-  snapshot.set_source_volume_id(info.volume_name);
-  snapshot.set_size_bytes(info.size_bytes);
-  snapshot.mutable_creation_time()->set_seconds(info.creation_time_ms / 1000);
-  snapshot.mutable_creation_time()->set_nanos(info.creation_time_ms % 1000 * 1'000'000);
-  snapshot.set_ready_to_use(!info.is_pending);
+  *entry.mutable_snapshot() = describe_snapshot(snapshot);
   return entry;
 }
 
@@ -43,7 +37,7 @@ v1::SnapshotEntry create_snapshot(api::ControlClient& client,
     throw CallError(CallCode::kAlreadyExists,
                     fmt::format("snapshot \"{}\" has that name", get_snapshot_id(snapshot)));
   }
-  return describe_snapshot(ensure_snapshot(client, name));
+  return make_entry(ensure_snapshot(client, name));
 }
 
 Snapshots list_volume_snapshots(api::ControlClient& client, const std::string& volume_name) {
@@ -87,7 +81,7 @@ v1::ListSnapshotsResponse list_snapshots(api::ControlClient& client,
     response.set_next_token(format_page_token(get_snapshot_id(snapshots.back())));
   }
   for (const api::SnapshotInfo& snapshot : snapshots)
-    *response.add_entries() = describe_snapshot(snapshot);
+    *response.add_entries() = make_entry(snapshot);
   return response;
 }
 
@@ -101,6 +95,9 @@ void add_snapshot_methods(Methods& methods, api::ControlClient& client) {
   methods.add_method<v1::SnapshotSelector>("Controller/DeleteSnapshot", [&](const auto& request) {
     delete_snapshot(client, require_field("snapshot_id", request.snapshot_id()));
     return v1::Empty{};
+  });
+  methods.add_method<v1::SnapshotSelector>("Controller/GetSnapshot", [&](const auto& request) {
+    return make_entry(get_snapshot(client, require_field("snapshot_id", request.snapshot_id())));
   });
   methods.add_method<v1::ListSnapshotsRequest>("Controller/ListSnapshots", bind(list_snapshots));
 }

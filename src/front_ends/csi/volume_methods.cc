@@ -36,7 +36,8 @@ bool has_settings(const api::VolumeInfo& volume, const api::CreateVolumeRequest&
     return !requested || requested == actual;
   };
   const api::RateOverrides& overrides = volume.overrides;
-  return is_met(creation.tier, volume.tier) && is_met(creation.copy_count, volume.copy_count) &&
+  return is_met(creation.tier, volume.tier) &&
+         is_met(creation.copy_count, volume.pending_copy_count.value_or(volume.copy_count)) &&
          is_met(creation.reservation_iops, overrides.reservation_iops) &&
          is_met(creation.limit_iops, overrides.limit_iops) &&
          is_met(creation.limit_bytes_per_second, overrides.limit_bytes_per_second) &&
@@ -75,8 +76,7 @@ std::uint64_t prepare_source(api::ControlClient& client, const v1::CreateVolumeR
   }
   if (request.volume_content_source().has_volume())
     return ensure_snapshot(client, api::parse_snapshot_name(*origin)).size_bytes;
-  if (const auto snapshot = find_snapshot(client, *origin)) return snapshot->size_bytes;
-  throw CallError(CallCode::kNotFound, fmt::format("snapshot \"{}\" does not exist", *origin));
+  return get_snapshot(client, *origin).size_bytes;
 }
 
 api::VolumeInfo ensure_volume(api::ControlClient& client, const v1::CreateVolumeRequest& request,
@@ -167,12 +167,11 @@ v1::ListVolumesResponse list_volumes(api::ControlClient& client,
   return response;
 }
 
-[[noreturn]] void throw_pending_increase(const api::VolumeInfo& volume) {
-  throw CallError(
-      CallCode::kUnavailable,
-      fmt::format("the increase of volume \"{}\" is admitted, and takes effect once its "
-                  "members have moved; see `keel volume show`",
-                  volume.name));
+[[noreturn]] void throw_pending_update(const api::VolumeInfo& volume) {
+  throw CallError(CallCode::kUnavailable,
+                  fmt::format("the update of volume \"{}\" is admitted, and takes effect once its "
+                              "members have moved; see `keel volume show`",
+                              volume.name));
 }
 
 v1::ControllerExpandVolumeResponse expand_volume(api::ControlClient& client,
@@ -186,7 +185,7 @@ v1::ControllerExpandVolumeResponse expand_volume(api::ControlClient& client,
         {.name = volume.name, .size_bytes = size_bytes, .volume_id = volume.volume_id});
     logging::log_info("resized a volume", {{"volume", volume.name}, {"size_bytes", size_bytes}});
   }
-  if (size_bytes > volume.size_bytes) throw_pending_increase(volume);
+  if (size_bytes > volume.size_bytes) throw_pending_update(volume);
   v1::ControllerExpandVolumeResponse response;
   response.set_capacity_bytes(volume.size_bytes);
   // Also for a raw block device, so that the claim has its new size only once the device does.
@@ -201,9 +200,10 @@ v1::Empty modify_volume(api::ControlClient& client,
   update.volume_id = get_volume(client, update.name).volume_id;
   const api::VolumeInfo volume = client.update_volume(update);
   logging::log_info("updated a volume", {{"volume", volume.name}, {"tier", volume.tier}});
-  if (volume.pending_allocation &&
-      volume.pending_allocation->reservation_iops != volume.qos.reservation_iops)
-    throw_pending_increase(volume);
+  if (volume.pending_copy_count ||
+      (volume.pending_allocation &&
+       volume.pending_allocation->reservation_iops != volume.qos.reservation_iops))
+    throw_pending_update(volume);
   return {};
 }
 

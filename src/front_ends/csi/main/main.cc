@@ -23,6 +23,7 @@ void run_plugin(bool is_controller, const std::string& socket_path) {
     add_volume_methods(methods, client);
     add_publication_methods(methods, client);
     add_snapshot_methods(methods, client);
+    add_group_controller_service(methods, client);
   } else {
     add_node_service(methods, client, config);
   }
