@@ -49,25 +49,30 @@ Their messages come from the driver's own `csi.proto`, so only the runs below ch
 
 Kubernetes 1.34.3 with containerd 1.6 had two emulated nodes, each with Debian's kernel 6.1 and an agent. Its control plane and the Keel cluster
 ran outside them, on a machine with a load of about 50 on 24 CPUs. The manifests were the package's, and buildah built the
-`Containerfile` on a base from mmdebstrap. The sidecars were built from the tags that the manifests name.
+`Containerfile` on a base from mmdebstrap. The sidecars were built from the tags that the manifests name. The first and the last row
+are from a second installation, with the new transport and group snapshots.
 
 | Step | Result |
 |---|---|
-| `csi-sanity` 5.7.0 against the pods' sockets, for file systems and for raw blocks | SANITY |
+| `csi-sanity` 5.7.0 against the pods' sockets, for file systems and for raw blocks | Each time 93 passed and none failed. It skipped 14 for options that the driver does not claim: health reports, topology, read-only publication by the controller, node information from it, and a limit of volumes |
 | A claim, and PostgreSQL 15 in a `StatefulSet` | Bound in 0.4 s, and running after 20 s |
 | Under `pgbench`: a snapshot, growth from 256 to 512 MiB, and another tier | 1,999 transactions, none failed. The snapshot took 1 s. The growth took 49 s, most of it until the kubelet called |
 | A second database from that snapshot, in a larger claim | Recovered, with equal sums of balances and history, in a file system of the new size |
 | A raw claim; a clone of a claim; the kubelet's statistics | Written, read and grown; bound; reported |
 | The database's node is paused during inserts, and then tainted | Its attachment was revoked, and the pod moved with all 38 confirmed rows. The old node's writes failed when it resumed, and it cleaned up |
 | A node powers off without a drain | That took 223 s, because the agent stops before the containers. After the boot all pods ran with their data |
-| All claims are deleted, and then the snapshot | No volume, device or mount remained |
-GROUPRUN
+| All claims are deleted, and then the snapshot | No Keel volume, device or mount remained |
+| A `VolumeGroupSnapshot` of two claims, with its feature gate | Ready in 7 s. A claim was restored from one member, and the deletion left no snapshot |
 
 The failover showed two things that no test had:
 
 - The moved pod did not start until its tier was lowered, because the other node's default agent had no room for a `premium` volume.
   Kubernetes' scheduler knows only a count of volumes. The guide now says so; nothing steers the scheduler.
 - With a spread constraint, both controller pods ended on the surviving node, and stayed there. They now have an anti-affinity.
+
+The gate for group snapshots is off in the manifest, because the sidecar then watches resources that Kubernetes does not install by default.
+
+ThreadSanitizer reported about 1,500 races inside Debian's gRPC, whose locks it cannot see. The tests make it ignore calls of libc in the plugin.
 
 ## Times
 
