@@ -18,8 +18,6 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-from cases.nic_cores import start_nic_threads
-
 Json = dict[str, Any]
 
 BENCH_DIRECTORY = Path(__file__).resolve().parent
@@ -39,7 +37,7 @@ class CpuPlan:
     cluster: list[int]  # `keel dev up` pins the nodes and its agent to the last of these.
     aggressor_agent: list[int]
     workers: list[int]
-    nics: Sequence[int] = ()  # See cases/nic_cores.py.
+    nics: Sequence[int] = ()  # The xdp_transmit_cpu of each shard.
 
     @property
     def control(self) -> list[int]:
@@ -114,8 +112,8 @@ def add_network_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--mtu", type=int,
                         help="put the shards behind veths with this MTU; 9000 by default for xdp")
     parser.add_argument("--nic-cores", action="store_true",
-                        help="with veths: one more CPU for each shard delivers its packets, as a "
-                             "NIC would; needs ethtool and Linux 6.19")
+                        help="with xdp: one more CPU for each shard sends its frames, as a "
+                             "zero-copy NIC would")
 
 
 def get_network_options(arguments: argparse.Namespace) -> list[str]:
@@ -123,8 +121,8 @@ def get_network_options(arguments: argparse.Namespace) -> list[str]:
     options = ["--network=xdp"] if arguments.network == "xdp" else []
     if arguments.mtu is not None:
         options.append(f"--mtu={arguments.mtu}")
-    if arguments.nic_cores and not options:
-        sys.exit("--nic-cores needs --network xdp or --mtu")
+    if arguments.nic_cores and arguments.network != "xdp":
+        sys.exit("--nic-cores needs --network xdp")
     return options
 
 
@@ -223,7 +221,9 @@ def run_cluster(keel: Path, cpu_plan: CpuPlan, *, media: str = "ram", profile: s
                 stdout=subprocess.DEVNULL, check=True)
             if node_settings:
                 apply_node_settings(keel, Path(directory), node_settings)
-            start_nic_threads(Path(directory), cpu_plan.nics)
+            for node_index, cpu in enumerate(cpu_plan.nics):
+                apply_node_settings(keel, Path(directory), {"shard": {"xdp_transmit_cpu": cpu}},
+                                    f"node-{node_index}")
             yield Path(directory)
         finally:
             subprocess.run([keel, "dev", "down", "--delete", "--directory", directory],

@@ -86,7 +86,8 @@ bool is_wildcard(Endpoint endpoint) {
   return endpoint == Endpoint{} || endpoint == parse_endpoint("0.0.0.0:0");
 }
 
-ShardConfig read_shard(const config::Table& table, std::span<const ShardConfig> earlier_shards) {
+ShardConfig read_shard(const config::Table& table, NetworkKind network,
+                       std::span<const ShardConfig> earlier_shards) {
   ShardConfig shard{.path = table.get_path("path"), .endpoint = table.get_endpoint("listen")};
   if (table.has_key("size")) {
     shard.size_bytes = read_size(table, "size", kShardBytesMin, media::kDeviceBytesMax);
@@ -94,6 +95,11 @@ ShardConfig read_shard(const config::Table& table, std::span<const ShardConfig> 
   if (table.has_key("cpu")) shard.cpu = table.get_integer("cpu", 0, config::kCpuCountMax - 1);
   if (table.has_key("xdp_queue"))
     shard.xdp_queue = table.get_integer("xdp_queue", 0, kXdpQueueCountMax - 1);
+  if (table.has_key("xdp_transmit_cpu")) {
+    if (network != NetworkKind::kXdp)
+      table.reject_value("xdp_transmit_cpu", "it needs network = \"xdp\"");
+    shard.xdp_transmit_cpu = table.get_integer("xdp_transmit_cpu", 0, config::kCpuCountMax - 1);
+  }
   if (table.has_key("network_namespace"))
     shard.network_namespace = table.get_path("network_namespace");
   if (is_wildcard(shard.endpoint)) {
@@ -108,7 +114,7 @@ ShardConfig read_shard(const config::Table& table, std::span<const ShardConfig> 
   return shard;
 }
 
-std::vector<ShardConfig> read_shards(const config::Table& root) {
+std::vector<ShardConfig> read_shards(const config::Table& root, NetworkKind network) {
   const std::vector<config::Table> tables = root.get_tables("shard");
   if (tables.empty() || tables.size() > api::kNodeShardCountMax) {
     root.reject_value("shard", fmt::format("found {} [[shard]] tables; expected 1 to {}",
@@ -116,7 +122,14 @@ std::vector<ShardConfig> read_shards(const config::Table& root) {
   }
   std::vector<ShardConfig> shards;
   shards.reserve(tables.size());
-  for (const config::Table& table : tables) shards.push_back(read_shard(table, shards));
+  for (const config::Table& table : tables) shards.push_back(read_shard(table, network, shards));
+  for (std::size_t index = 0; index < shards.size(); ++index) {
+    const std::optional<unsigned> cpu = shards[index].xdp_transmit_cpu;
+    if (cpu && (std::ranges::count(shards, cpu, &ShardConfig::cpu) > 0 ||
+                std::ranges::count(shards, cpu, &ShardConfig::xdp_transmit_cpu) > 1)) {
+      tables[index].reject_value("xdp_transmit_cpu", "another polling thread has this CPU");
+    }
+  }
   return shards;
 }
 
@@ -150,7 +163,7 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
       read_duration(root, "heartbeat_interval", 10ms, 1min, node.heartbeat_interval);
   node.open_timeout = read_duration(root, "open_timeout", 1s, 24h, node.open_timeout);
   node.scrub_interval = read_duration(root, "scrub_interval", 1s, 8760h, node.scrub_interval);
-  node.shards = read_shards(root);
+  node.shards = read_shards(root, node.network);
   node.metrics_config = metrics::read_metrics_config(root);
   root.reject_unknown_keys();
   return node;

@@ -27,6 +27,10 @@ struct ShardConfig {
   std::optional<unsigned> cpu;
   std::optional<unsigned> xdp_queue{};
   std::optional<std::filesystem::path> network_namespace{};
+  // With a driver that has only copy mode, it takes 9 of the 20 µs of a lone request off the
+  // shard's core. It is off because it takes a whole CPU, with which another shard would gain more.
+  // Turn it on if CPUs are spare but disks or queues are not. See journal/af-xdp.md.
+  std::optional<unsigned> xdp_transmit_cpu{};
 };
 
 // The TOML keys (docs/reference/configuration.md). Paths are relative to the file's directory.
@@ -62,6 +66,7 @@ struct ShardConfig {
 //   listen = "127.0.0.1:7500"                # as clients reach it; port 0 picks a free port
 //   cpu = 2                                  # default: not pinned, and blocks when idle
 //   xdp_queue = 4                            # default: its index among the interface's shards
+//   xdp_transmit_cpu = 3                     # polls to send the shard's frames; default: none
 //   network_namespace = "/run/netns/storage" # of the shard's sockets; default: the node's
 struct NodeConfig {
   std::string name;
@@ -69,6 +74,10 @@ struct NodeConfig {
   config::ClientConfig controller_access;
   MediaKind media = MediaKind::kFile;
   std::optional<media::DeviceProfile> device_profile;
+  // kXdp takes a fifth off a shard's time for a lone request in copy mode, and half if the NIC or
+  // xdp_transmit_cpu does the sending. It is off because it needs capabilities, a NIC queue and a
+  // flow rule, and bypasses the host's firewall. Turn it on if hundreds of clients saturate the
+  // shards' cores and the MTU is 9,000. See journal/af-xdp.md.
   NetworkKind network = NetworkKind::kUdp;
   bool is_spinning = true;
   std::optional<std::uint64_t> capacity_iops;

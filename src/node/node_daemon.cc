@@ -19,6 +19,7 @@ std::vector<unsigned> list_polling_cpus(const NodeConfig& config) {
   std::vector<unsigned> cpus;
   for (const ShardConfig& shard : config.shards) {
     if (shard.cpu) cpus.push_back(*shard.cpu);
+    if (shard.xdp_transmit_cpu) cpus.push_back(*shard.xdp_transmit_cpu);
   }
   return cpus;
 }

@@ -83,6 +83,7 @@ void ShardNetwork::open_xdp_socket(std::span<const ShardNetwork> earlier_network
   }
   // The socket is first, because it waits until the kernel has cleaned up after a killed node.
   socket_ = std::make_shared<xdp::Socket>(interface, queue_index);
+  if (config_.xdp_transmit_cpu) socket_->start_transmitter(*config_.xdp_transmit_cpu);
   if (!program_) program_ = std::make_shared<xdp::Program>(interface);
   logging::log_info("opened an AF_XDP socket",
                     {{"endpoint", to_string(config_.endpoint)},

@@ -198,7 +198,7 @@ void Socket::queue_frame(Bytes frame) {
 void Socket::flush_frames() {
   if (unsubmitted_count_ == 0) return;
   xsk_ring_prod__submit(&send_ring_, std::exchange(unsubmitted_count_, 0));
-  start_transmission();
+  if (!transmitter_) start_transmission();
 }
 
 // A zero-copy driver asks for the call only while it sleeps. In copy mode the call does the work,

@@ -4,11 +4,13 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "common/io/packet_port.h"
 #include "common/xdp/interface.h"
+#include "common/xdp/transmitter.h"
 
 namespace keel::xdp {
 
@@ -41,6 +43,9 @@ class Socket {
   // `frame` is a prefix of the last result of start_frame.
   void queue_frame(Bytes frame);
   void flush_frames();
+
+  // From now on, flush_frames leaves the system call to a Transmitter on `cpu`. Throws Error.
+  void start_transmitter(unsigned cpu) { transmitter_.emplace(send_ring_, descriptor_, cpu); }
 
  private:
   static constexpr std::size_t kChunkBytes = 4096;  // The largest that needs no huge pages.
@@ -80,6 +85,7 @@ class Socket {
   std::array<MutableBytes, kBatchFrameCount> frames_;
   std::array<std::uint8_t, kSlotCount> pending_chunk_counts_{};
   std::vector<std::array<std::byte, kFrameBytesMax>> copy_buffers_{kBatchFrameCount};
+  std::optional<Transmitter> transmitter_;
 };
 
 }  // namespace keel::xdp

@@ -88,5 +88,14 @@ TEST_F(NodeConfigTest, ErrorsNameTheCause) {
   expect_rejected("device_profile = 'none'\n[profile]\nchannels = 1" + shard, "excludes");
 }
 
+TEST_F(NodeConfigTest, TransmitterNeedsXdpAndACpuOfItsOwn) {
+  const std::string xdp_shard = "network = 'xdp'" + shard + "cpu = 1\nxdp_transmit_cpu = 2\n";
+  const std::string second_shard = "[[shard]]\npath = 'b'\nlisten = '127.0.0.1:7501'\n";
+  EXPECT_EQ(load_config(xdp_shard).shards[0].xdp_transmit_cpu, 2);
+  expect_rejected(shard + "xdp_transmit_cpu = 2", "needs network");
+  expect_rejected(xdp_shard + second_shard + "cpu = 2", "another polling thread");
+  expect_rejected(xdp_shard + second_shard + "xdp_transmit_cpu = 2", "another polling thread");
+}
+
 }  // namespace
 }  // namespace keel::node

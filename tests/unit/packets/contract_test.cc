@@ -9,7 +9,7 @@
 namespace keel::test {
 namespace {
 
-enum class BackEnd { kSimulator, kUdp, kXdp, kSpinningXdp };
+enum class BackEnd { kSimulator, kUdp, kXdp, kSpinningXdp, kXdpWithTransmitter };
 
 struct Configuration {
   BackEnd back_end;
@@ -18,7 +18,7 @@ struct Configuration {
 };
 
 std::ostream& operator<<(std::ostream& stream, const Configuration& configuration) {
-  constexpr std::array kNames{"Simulator", "Udp", "Xdp", "SpinningXdp"};
+  constexpr std::array kNames{"Simulator", "Udp", "Xdp", "SpinningXdp", "XdpWithTransmitter"};
   return stream << kNames[static_cast<int>(configuration.back_end)]
                 << (configuration.is_ipv6 ? "Ipv6" : "Ipv4") << "Mtu" << configuration.mtu_bytes;
 }
@@ -35,8 +35,13 @@ class PacketPortTest : public testing::TestWithParam<Configuration> {
     if (back_end == BackEnd::kSimulator) {
       pair = std::make_unique<SimulatedPortPair>(mtu_bytes);
     } else {
-      pair = std::make_unique<VethPortPair>(VethOptions{
-          back_end != BackEnd::kUdp, mtu_bytes, is_ipv6, back_end == BackEnd::kSpinningXdp});
+      // A loop that blocks would send the frames itself, because ppoll does so.
+      pair = std::make_unique<VethPortPair>(
+          VethOptions{.uses_xdp = back_end != BackEnd::kUdp,
+                      .mtu_bytes = mtu_bytes,
+                      .is_ipv6 = is_ipv6,
+                      .is_spinning = back_end >= BackEnd::kSpinningXdp,
+                      .has_transmitter = back_end == BackEnd::kXdpWithTransmitter});
     }
     expect_round_trip({1});  // Resolves the MAC addresses.
   }
@@ -118,7 +123,8 @@ INSTANTIATE_TEST_SUITE_P(
                     Configuration{BackEnd::kXdp, 1500}, Configuration{BackEnd::kXdp, 9000},
                     Configuration{BackEnd::kXdp, 1500, true},
                     Configuration{BackEnd::kXdp, 9000, true},
-                    Configuration{BackEnd::kSpinningXdp, 1500}),
+                    Configuration{BackEnd::kSpinningXdp, 1500},
+ Configuration{BackEnd::kXdpWithTransmitter, 9000}),
     testing::PrintToStringParamName());
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/reactor/reactor.h"
+#include "common/reactor/thread.h"
 #include "common/xdp/xdp_port.h"
 #include "simulation/world/simulated_network.h"
 #include "support/run_until.h"
@@ -137,6 +138,7 @@ struct VethOptions {
   std::size_t mtu_bytes = 9000;
   bool is_ipv6 = false;
   bool is_spinning = false;
+  bool has_transmitter = false;
 };
 
 class VethPortPair final : public PortPair {
@@ -168,6 +170,7 @@ class VethPortPair final : public PortPair {
         return reactor.listen_tcp(server_endpoint).listener->open_packet_port();
       const xdp::Interface interface = xdp::find_interface(server_endpoint);
       socket_.emplace(interface, 0);
+      if (options_.has_transmitter) socket_->start_transmitter(reactor::get_allowed_cpus().back());
       program_.emplace(interface);
       return xdp::open_xdp_port(reactor.get_epoll(), *program_, *socket_, server_endpoint);
     }));
