@@ -77,12 +77,15 @@ void ReadConfirmer::request_confirmation(const StripeOperation& operation,
 }
 
 // Among equals, the quorum is preferred: admission has booked its shards, and they have packets to
-// share. A lone bulk read's check avoids a quorum member that has a backlog.
+// share. A lone bulk read's check avoids a quorum member that has a backlog, and any other check
+// a member whose packets wait.
 MemberLink* ReadConfirmer::choose_member(SlotSet slots, bool avoids_backlog) const {
   const SlotSet quorum_slots = group_.get_quorum().get_slots();
   const auto get_rank = [&](const MemberLink& link) {
-    return std::pair{link.get_health(), avoids_backlog && link.channel.get_shard_backlog() > 0 &&
-                                            quorum_slots.contains(link.slot)};
+    const bool is_busy =
+        avoids_backlog ? link.channel.get_shard_backlog() > 0 && quorum_slots.contains(link.slot)
+                       : link.channel.get_queue_delay() > kAvoidedQueueDelayMin;
+    return std::pair{link.get_health(), is_busy};
   };
   MemberLink* best = nullptr;
   std::pair<Health, bool> best_rank;

@@ -13,6 +13,10 @@
 
 namespace keel::replication {
 
+// Reads and epoch checks avoid a shard whose Channel::get_queue_delay() exceeds this. See
+// journal/saturated-shards.md.
+inline constexpr Duration kAvoidedQueueDelayMin = 125us;
+
 class ReadConfirmer;
 
 // The stripes of a volume share this state. Reads are numbered from 1 in the order of submission,

@@ -40,12 +40,20 @@ bool has_slower_media(const MemberLink& link, const MemberLink& other) {
   return link.channel.get_media_time() > 3 * other.channel.get_media_time() + 200us;
 }
 
+// A core that is nearly saturated has its queue before the scheduler, where no backlog shows it.
+bool has_longer_queue(const MemberLink& link, const MemberLink& other) {
+  return link.channel.get_queue_delay() >
+         2 * other.channel.get_queue_delay() + kAvoidedQueueDelayMin;
+}
+
 bool is_better_replica(const StripeOperation& operation, const MemberLink& link,
                        const MemberLink& other) {
   if (link.get_health() != other.get_health()) return link.get_health() < other.get_health();
   if (operation.is_conforming()) {
     if (has_slower_media(link, other)) return false;
     if (has_slower_media(other, link)) return true;
+    if (has_longer_queue(link, other)) return false;
+    if (has_longer_queue(other, link)) return true;
   }
   return get_load(link) < get_load(other);
 }

@@ -131,6 +131,28 @@ TEST_F(LateReplicaTest, DeviceThatIsTenTimesSlowerLosesItsReadsUntilItRecovers) 
   EXPECT_GT(get_shard_statistics(0).read_count - read_count, 40);
 }
 
+TEST_F(LateReplicaTest, ReadsAndEpochChecksAvoidAShardWhosePacketsWait) {
+  constexpr simulation::HostId kHost{0};
+  cluster_.network.set_options({.latency = {20us, 20us, 0}});
+  // The round trip grows by too little for a timeout.
+  cluster_.network.set_host_link(kHost, {.delay = 100us});
+  run_requests(Operation::kWrite, 3);
+  std::uint64_t packet_count = 0;
+  cluster_.network.set_packet_filter([&](const simulation::Packet& packet) {
+    packet_count += packet.destination == TestCluster::get_endpoint(0) ? 1 : 0;
+    return true;
+  });
+  run_requests(Operation::kRead, 200);
+  cluster_.network.set_packet_filter(nullptr);
+  EXPECT_LT(packet_count, 10);
+
+  cluster_.network.set_host_link(kHost, {});
+  run_requests(Operation::kWrite, 3);
+  const std::uint64_t read_count = get_shard_statistics(0).read_count;
+  run_requests(Operation::kRead, 100);
+  EXPECT_GT(get_shard_statistics(0).read_count - read_count, 40);
+}
+
 TEST_F(LateReplicaTest, WritesBypassAStallWithoutASyncOrAReport) {
   const std::uint64_t report_number = client_.get_volume().get_report().report_number;
   for (int round = 1; round <= 30; ++round) {
