@@ -339,14 +339,14 @@ void ClientConnection::discover_mtu() {
   if (mtu_.is_blocked()) send_probe({&client_.stream_port_, server_}, kBasePacketBytes);
 }
 
-void ClientConnection::send_probe(const Path& path, std::size_t packet_bytes) {
+void ClientConnection::send_probe(const Path& path, std::size_t packet_bytes, std::uint8_t flags) {
   ++client_.statistics_.probe_count;
   probe_tags_[client_.is_stream(path) ? 1 : 0] =
-      send_control_packet(PacketType::kProbe, path, packet_bytes);
+      send_control_packet(PacketType::kProbe, path, packet_bytes, flags);
 }
 
-void ClientConnection::probe_server(std::size_t packet_bytes) {
-  send_probe(path_, packet_bytes);
+void ClientConnection::probe_server(std::size_t packet_bytes, std::uint8_t flags) {
+  send_probe(path_, packet_bytes, flags);
   if (timeout_count_ == 0 ||
       (get_time() < silence_start_ + kTcpDelay && (uses_tcp() || tcp_answer_time_ == kNever)))
     return;
@@ -358,7 +358,7 @@ void ClientConnection::probe_server(std::size_t packet_bytes) {
 void ClientConnection::request_probe(bool is_padded) {
   if (!is_established_ || get_time() < probe_time_ + get_timeout() / 2) return;
   probe_time_ = get_time();
-  probe_server(is_padded ? kBasePacketBytes : 0);
+  probe_server(is_padded ? kBasePacketBytes : 0, kFlagAckRequested);
   awaits_probe_answer_ = true;
   if (timeout_count_ == 0) set_deadline(std::min(deadline_, get_time() + get_timeout()));
 }
@@ -436,9 +436,9 @@ void ClientConnection::handle_timeout() {
   }
   was_probe_refused_ = std::exchange(is_last_probe_refused_, false);
   // Behind a queue, padding would add more load than the requests do.
-  probe_server(0);
+  probe_server(0, /*flags=*/0);
   // On a lossy path, an unanswered probe is no sign of a stalled server.
-  if (recent_loss_count_ > kLossCountMax / 2) probe_server(0);
+  if (recent_loss_count_ > kLossCountMax / 2) probe_server(0, /*flags=*/0);
   set_deadline(now +
                apply_backoff(get_timeout(), std::max(timeout_count_ - recent_loss_count_, 0)));
   increment_backoff(timeout_count_);

@@ -102,8 +102,9 @@ class ClientConnection final : public Connection {
   void record_loss(PathMtu::Direction direction);
   void discover_mtu();
   // Probes the present path, and after a long silence the other one too.
-  void probe_server(std::size_t packet_bytes);
-  void send_probe(const Path& path, std::size_t packet_bytes);
+  void probe_server(std::size_t packet_bytes, std::uint8_t flags);
+  void send_probe(const Path& path, std::size_t packet_bytes,
+                  std::uint8_t flags = kFlagAckRequested);
 
   Duration get_timeout(Urgency urgency) const;
   void learn_timeout(bool has_loss);

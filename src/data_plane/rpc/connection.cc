@@ -217,10 +217,12 @@ std::size_t Connection::send_packets(bool includes_bulk) {
   return byte_count;
 }
 
-Tag Connection::send_control_packet(PacketType type, const Path& path, std::size_t packet_bytes) {
+Tag Connection::send_control_packet(PacketType type, const Path& path, std::size_t packet_bytes,
+                                    std::uint8_t flags) {
   const std::size_t bytes_max = std::max(packet_bytes, kBasePacketBytes);
   const MutableBytes buffer = path.port->start_packet(path.peer, bytes_max).first(bytes_max);
   PacketHeader header = start_header(type);
+  header.flags = flags;
   MutableBytes space = buffer.subspan(sizeof(header), bytes_max - sizeof(header) - sizeof(Tag));
   // A timeout has already waited for the packets that are only late.
   write_ack_ranges(received_packets_.get_ranges(), header, space);

@@ -50,7 +50,8 @@ class alignas(kCacheLineBytes) Connection : private MessageReceiver::Sink,
   MessageId send_message(HeadParts head, const Buffer& data, const SendOptions& options,
                          Duration slack);
   // Sends a packet without fragments at once, padded to `packet_bytes`. Returns its tag.
-  Tag send_control_packet(PacketType type, const Path& path, std::size_t packet_bytes = 0);
+  Tag send_control_packet(PacketType type, const Path& path, std::size_t packet_bytes = 0,
+                          std::uint8_t flags = 0);
   // Has the peer's packets acknowledged without waiting for a message to carry that.
   void request_ack();
   // Call it after a change that may allow output.
@@ -62,6 +63,7 @@ class alignas(kCacheLineBytes) Connection : private MessageReceiver::Sink,
   bool is_key_exhausted() const {
     return next_packet_number_ + received_packets_.get_end() >= PacketKey::kPacketCountMax / 2;
   }
+  bool is_ack_due() const { return is_ack_due_; }
   bool has_unacknowledged_input() const { return has_unacknowledged_input_; }
   bool has_missing_packets() const { return !received_packets_.get_ranges().empty(); }
   std::uint64_t get_held_bytes() const {

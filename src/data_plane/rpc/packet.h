@@ -42,6 +42,7 @@ enum class PacketType : std::uint8_t {
   kClose,
 };
 
+// A kProbe without it gets no answer if a reply has crossed it.
 inline constexpr std::uint8_t kFlagAckRequested = 1U << 0;
 inline constexpr std::uint8_t kFlagWindowFull = 1U << 1;
 inline constexpr std::uint8_t kFlagTimestamp = 1U << 2;  // timestamp_us is valid.

@@ -73,11 +73,28 @@ void ServerConnection::on_arrival(const Arrival& arrival) {
     // A probe may test a path that the client does not use yet.
     if (header.type != PacketType::kProbe) path_ = arrival.source;
   }
+  const Duration queue_delay = measure_queue_delay(header);
   if (header.type == PacketType::kProbe) {
     ++server_.statistics_.probe_count;
-    send_control_packet(PacketType::kProbeAnswer, arrival.source, header.packet_bytes);
+    if (must_answer_probe(queue_delay))
+      send_control_packet(PacketType::kProbeAnswer, arrival.source, header.packet_bytes);
   }
   if (header.type == PacketType::kClose) close();
+}
+
+Duration ServerConnection::measure_queue_delay(const PacketHeader& header) {
+  const std::uint32_t transit_time_us = get_time().time_since_epoch() / 1us - header.timestamp_us;
+  const auto delay_us =
+      static_cast<std::int32_t>(transit_time_us - transit_time_min_us_.value_or(transit_time_us));
+  if (delay_us <= 0) transit_time_min_us_ = transit_time_us;
+  return std::max(delay_us, 0) * 1us;
+}
+
+// Behind a queue, every request times out, and the answers to those probes would lengthen that
+// queue. A reply that left while the probe waited has told the client as much, unless the probe has
+// revealed a loss. See journal/saturated-shards.md.
+bool ServerConnection::must_answer_probe(Duration queue_delay) const {
+  return is_ack_due() || has_missing_packets() || reply_time_ + queue_delay <= get_time();
 }
 
 // The credit is a dynamic threshold, as in a switch's shared buffer: a connection may use a part of
@@ -87,6 +104,7 @@ void ServerConnection::complete_header(PacketHeader& header) {
   const std::uint64_t free_bytes = bytes_max - std::min(2 * server_.held_bytes_, bytes_max);
   header.window_kib = std::min<std::uint64_t>(free_bytes / 8 / 1024, UINT16_MAX);
   header.server_status = server_.status_;
+  if (header.type == PacketType::kData) reply_time_ = get_time();
   if (has_large_loss_) header.flags |= kFlagLargeLoss;
   if (const Duration hold_time = get_time() - receive_time_; hold_time < kTimestampHoldTimeMax) {
     header.flags |= kFlagTimestamp;
@@ -95,6 +113,7 @@ void ServerConnection::complete_header(PacketHeader& header) {
 }
 
 void ServerConnection::on_sweep() {
+  transit_time_min_us_.reset();
   const bool is_expired =
       get_time() >= (is_authenticated_ ? receive_time_ + kIdleTimeout
                                        : start_time_ + server_.options_.authentication_timeout);

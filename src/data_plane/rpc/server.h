@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "data_plane/rpc/connection.h"
 
@@ -49,6 +50,9 @@ class ServerConnection final : public Connection {
   void on_arrival(const Arrival& arrival) override;
   void complete_header(PacketHeader& header) override;
   void on_sweep() override;
+  // Returns how much longer than the quickest recent packet this one has taken.
+  Duration measure_queue_delay(const PacketHeader& header);
+  bool must_answer_probe(Duration queue_delay) const;
   void send_welcome(const Path& path);
   void update_held_bytes();
 
@@ -56,7 +60,10 @@ class ServerConnection final : public Connection {
   std::unique_ptr<RequestHandler> handler_;  // Null until the first request.
   TimePoint receive_time_;                   // Of the newest packet.
   std::uint64_t counted_bytes_ = 0;          // This connection's part of Server::held_bytes_.
+  TimePoint reply_time_;                     // When the last kData packet was sent.
   std::uint32_t client_timestamp_us_ = 0;
+  // The lowest arrival time less timestamp_us since the last sweep, which bounds the clocks' drift.
+  std::optional<std::uint32_t> transit_time_min_us_;
   bool is_authenticated_ = false;
   bool is_closed_ = false;
   bool has_large_loss_ = false;  // See kFlagLargeLoss.

@@ -124,7 +124,7 @@ INSTANTIATE_TEST_SUITE_P(
                     Configuration{BackEnd::kXdp, 1500, true},
                     Configuration{BackEnd::kXdp, 9000, true},
                     Configuration{BackEnd::kSpinningXdp, 1500},
- Configuration{BackEnd::kXdpWithTransmitter, 9000}),
+                    Configuration{BackEnd::kXdpWithTransmitter, 9000}),
     testing::PrintToStringParamName());
 
 }  // namespace
