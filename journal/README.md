@@ -52,6 +52,8 @@ of its time; the [manual](../README.md#documentation) describes the present.
 - [Datagrams beside TCP](datagrams.md)
 - [The packet port, and AF_XDP](af-xdp.md)
 - [One transport, and the switch to it](one-transport.md)
+- [Why the tail exploded at half of the peak rate](saturated-shards.md)
+- [One transport, and the plan for the switch to it](one-transport.md)
 - [One delay-based window](congestion-window.md)
 - [Flow control and failure handling over it, and slow machines](flow-control.md)
 - [A MAC on every packet](packet-authentication.md)

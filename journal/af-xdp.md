@@ -97,15 +97,24 @@ One flush for each poll was better from 40,000 on in both of its AF_XDP runs, an
 in the product yet, because a reply could wait behind a bulk step and the main job has not been run with it.
 [The patch](experiments/flush-once-per-poll.patch) passes the data plane's tests and 200 simulator seeds.
 
-## What stands in the way
+That was with the old transport. `data_plane/rpc` flushes once for each job, and the p99 passed 2 ms at half of the highest rate for
+[another reason](saturated-shards.md) than the cost of packets, or the stores' growth, which was the guess here.
 
-The targets, 55,000 IOPS in budget on kernel UDP and 110,000 on AF_XDP, are missed: the best runs reach 40,000, and
-50,000 with the patch. The p99 passes
-2 ms at about half of the highest rate, on both ports and with NIC cores too, so the cost of packets is not what breaks the
-budget first. The large misses follow the time since the start more than the rate, which suggests the stores' growth; that is
-not confirmed. Beyond it, bare packets reach at most 108,000 on a veth whose sender also pays for the delivery.
+## A second CPU for sending
 
-On veth, AF_XDP has only copy mode, in which `sendto` builds a socket buffer for each frame. So a shard still makes one system
-call for each flush, and that call is the largest part of the probe's busy time. Another 5% of the samples are interrupts by
-which the client's CPU returns those buffers to the shard's (`skb_defer_max`). A zero-copy driver has neither cost, and wants a
-system call only while it sleeps; no such NIC was available.
+On veth, AF_XDP has only copy mode, in which `send` builds a socket buffer for each frame and delivers it to the client's socket. On
+a Zen 5 that was 2.8 and 5.0 µs of a request's 18. A zero-copy driver has neither cost; no such NIC was available.
+
+| Stand-in for the NIC | A shard's µs for a request, Zen 3 | |
+|---|---|---|
+| None | 16 | |
+| A NAPI thread on the veth's peer | Not measured apart | It takes only the delivery, and polls only from Linux 6.19 on. Deleted |
+| **A thread that makes the `send` calls (`xdp_transmit_cpu`)** | 10, and 8.5 to 9 on that thread | Any kernel. The shard makes no system call for its packets |
+
+The sum is 3 µs higher, because every frame now crosses between two cores, and the second thread sends smaller batches. So for each core
+it is a loss, and it is off by default. It shows what a zero-copy NIC would leave to the shard, and serves machines with more CPUs than disks.
+
+Nothing stands in for the NIC's receive side. A client's `send` runs the veth's segmentation, the XDP program and the copy into the
+shard's memory. For the main job's writes that is 12.5 µs a request on the client's core, against 5.8 on loopback, and a burst of 30
+requests waits for all of it. That is why the main job's tail is longer on AF_XDP, also without aggressors.
+[Where the time goes](where-the-time-goes.md#with-one-transport) has what stands in the way of the targets.

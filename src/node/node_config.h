@@ -27,7 +27,7 @@ struct ShardConfig {
   std::optional<unsigned> cpu;
   std::optional<unsigned> xdp_queue{};
   std::optional<std::filesystem::path> network_namespace{};
-  // With a driver that has only copy mode, it takes 9 of the 20 µs of a lone request off the
+  // With a driver that has only copy mode, it takes 6 of the 16 µs of a lone request off the
   // shard's core. It is off because it takes a whole CPU, with which another shard would gain more.
   // Turn it on if CPUs are spare but disks or queues are not. See journal/af-xdp.md.
   std::optional<unsigned> xdp_transmit_cpu{};
@@ -74,7 +74,7 @@ struct NodeConfig {
   config::ClientConfig controller_access;
   MediaKind media = MediaKind::kFile;
   std::optional<media::DeviceProfile> device_profile;
-  // kXdp takes a fifth off a shard's time for a lone request in copy mode, and half if the NIC or
+  // kXdp takes 30% off a shard's time for a lone request in copy mode, and 55% if the NIC or
   // xdp_transmit_cpu does the sending. It is off because it needs capabilities, a NIC queue and a
   // flow rule, and bypasses the host's firewall. Turn it on if hundreds of clients saturate the
   // shards' cores and the MTU is 9,000. See journal/af-xdp.md.
