@@ -54,7 +54,8 @@ with a queue. That moves work instead of repeating it, and applies to 70% of the
 
 **Crossed probes.** The shard infers a packet's time in its queue from the lowest recent difference between arrival and timestamp. If
 it has sent a reply in that time, an answer would tell the client nothing. The first version skipped every such probe, and two tests
-found that a busy connection then never answers a `FailureDetector`. So only the probes of a timeout may be skipped.
+found that a busy connection then never answers a `FailureDetector`. So only the probes of a timeout may be skipped. On a congested or
+lossy link, skipping lengthened the tail, so it also needs a receive batch of 8 packets. The tables precede both conditions.
 
 ## What did not make a request cheaper
 

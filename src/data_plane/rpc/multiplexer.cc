@@ -124,6 +124,7 @@ Duration Multiplexer::receive_packets(Port& port) {
   scheduler_.end_poll();
   port.receive_time = get_time();
   const std::span packets = port.port->receive_packets();
+  batch_packet_count_ = packets.size();
   if (port.port.get() == &stream_port_)
     get_timers().schedule(sweep_timer_, get_time() + kSweepInterval);
 

@@ -77,6 +77,7 @@ class Multiplexer {
 
   qos::CoreScheduler& scheduler_;
   Statistics statistics_;
+  std::size_t batch_packet_count_ = 0;  // Of the last receive step.
   const KeyExchange key_exchange_;
   StreamPort& stream_port_;
 

@@ -9,6 +9,8 @@ namespace {
 constexpr int kHandshakeBurstCount = 8;
 // Over a longer time, the drift between the clocks would distort the round trip.
 constexpr Duration kTimestampHoldTimeMax = kSweepInterval / 10;
+// A smaller batch shows that a queue is in the network, and that the core has time for answers.
+constexpr std::size_t kBusyBatchPacketCount = io::PacketPort::kBatchPacketCount / 2;
 
 }  // namespace
 
@@ -94,7 +96,8 @@ Duration ServerConnection::measure_queue_delay(const PacketHeader& header) {
 // queue. A reply that left while the probe waited has told the client as much, unless the probe has
 // revealed a loss. See journal/saturated-shards.md.
 bool ServerConnection::must_answer_probe(Duration queue_delay) const {
-  return is_ack_due() || has_missing_packets() || reply_time_ + queue_delay <= get_time();
+  return server_.batch_packet_count_ < kBusyBatchPacketCount || is_ack_due() ||
+         has_missing_packets() || reply_time_ + queue_delay <= get_time();
 }
 
 // The credit is a dynamic threshold, as in a switch's shared buffer: a connection may use a part of

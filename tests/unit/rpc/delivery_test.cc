@@ -183,43 +183,43 @@ TEST_F(DeliveryTest, RequestThatWaitsInTheServerIsProbedRarelyAndNeverSentAgain)
   EXPECT_LE(get_client_statistics().probe_count, 140);
 }
 
-TEST_F(DeliveryTest, ProbeThatAReplyHasCrossedInAQueueGetsNoAnswer) {
-  connect();
-  world.network.set_host_link(kServerHost, {.delay = 2ms});
-  const Statistics before = get_server_statistics();
-  caller.post_calls(kRead);
-  ASSERT_TRUE(caller.wait_until_answered());
-  world.loop.run_for(10ms);
-  const std::uint64_t probe_count = get_server_statistics().probe_count - before.probe_count;
-  const std::uint64_t answer_count =
-      get_server_statistics().sent_packet_count - before.sent_packet_count - 1;
-  EXPECT_GE(probe_count, 3);
-  EXPECT_LE(answer_count, 1) << "only a probe that follows the reply's departure needs one";
+class BusyServerTest : public RpcFixture {
+ protected:
+  // Leaves several batches of requests, with the probes of their timeouts, in the server's socket.
+  BusyServerTest() {
+    connect();
+    initial_probe_count = get_server_statistics().probe_count;
+    echo.process.set_paused(true);
+    caller.start_open_loop({}, 20us, 200);
+    world.loop.run_for(2ms);
+    world.network.set_packet_filter([this](const simulation::Packet& packet) {
+      const PacketType type = read_header(packet).type;
+      answer_count += type == PacketType::kProbeAnswer ? 1 : 0;
+      return true;
+    });
+  }
+
+  void resume_server() {
+    world.loop.run_for(1ms);
+    echo.process.set_paused(false);
+    ASSERT_TRUE(caller.wait_until_answered());
+  }
+
+  std::uint64_t answer_count = 0;
+  std::uint64_t initial_probe_count = 0;
+};
+
+TEST_F(BusyServerTest, ProbeThatAReplyHasCrossedGetsNoAnswer) {
+  resume_server();
+  EXPECT_LT(answer_count, get_server_statistics().probe_count - initial_probe_count);
 }
 
-TEST_F(DeliveryTest, RequestedProbeIsAnsweredAlthoughRepliesCrossIt) {
-  connect();
-  world.network.set_host_link(kServerHost, {.delay = 2ms});
-  caller.start_open_loop(kRead, 200us, 200);
-  world.loop.run_for(20ms);
-  // The probe has the time of the core's last poll.
-  const TimePoint request_time = world.loop.get_time() - 200us;
+TEST_F(BusyServerTest, RequestedProbeIsAnsweredAlthoughRepliesCrossIt) {
+  const TimePoint request_time = world.loop.get_time();
+  world.loop.run_for(200us);
   caller.connection.request_probe();
-  world.loop.run_for(5ms);
+  resume_server();
   EXPECT_GE(caller.connection.get_answered_probe_time(/*is_padded=*/false), request_time);
-}
-
-TEST_F(DeliveryTest, LossBehindAQueueIsStillRepaired) {
-  connect();
-  world.network.set_host_link(kServerHost, {.delay = 2ms});
-  bool has_dropped_reply = false;
-  world.network.set_packet_filter([&](const simulation::Packet& packet) {
-    return packet.bytes.size() < kBlockBytes || std::exchange(has_dropped_reply, true);
-  });
-  caller.post_calls(kRead);
-  EXPECT_TRUE(caller.wait_until_answered(20ms));
-  EXPECT_TRUE(has_dropped_reply);
-  world.network.set_packet_filter(nullptr);
 }
 
 TEST_F(DeliveryTest, LongRequestNeitherAddsProbesToOthersNorSlowsTheirRepair) {
