@@ -107,7 +107,7 @@ def capture_write(interface, disk, port):
 
 @needs_root
 @pytest.mark.parametrize("network", ["udp", "xdp"])
-def test_forged_replayed_and_truncated_packets_are_counted_and_change_nothing(start_cluster, network):
+def test_forged_replayed_and_truncated_packets_are_only_counted(start_cluster, network):
     cluster = start_cluster(network=network, mtu=9000, media="ram")
     disk = create_filled_volume(cluster)
     node_name, other_replica, _ = cluster.get_stripe_nodes("data")
