@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "common/base/assert.h"
+#include "data_plane/store/bit_count.h"
 #include "data_plane/store/write_delay.h"
 
 namespace keel::store {
@@ -144,7 +145,7 @@ Address Allocator::allocate_log_segment() {
 
 void Allocator::mark_used(std::uint64_t word_index, std::uint64_t mask) {
   get_used_word(word_index) |= mask;
-  const int block_count = std::popcount(mask);
+  const unsigned block_count = count_bits(mask);
   region_free_counts_[word_index / kRegionWordCount] -= block_count;
   free_count_ -= block_count;
 }
@@ -153,14 +154,14 @@ void Allocator::mark_free(std::uint64_t word_index, std::uint64_t mask) {
   std::uint64_t& word = get_used_word(word_index);
   KEEL_ASSERT((word & mask) == mask);
   word &= ~mask;
-  const int block_count = std::popcount(mask);
+  const unsigned block_count = count_bits(mask);
   region_free_counts_[word_index / kRegionWordCount] += block_count;
   free_count_ += block_count;
 }
 
 void Allocator::extend(std::uint64_t end_address) {
   while (regions_.size() * kRegionBlockCount < end_address) {
-    regions_.emplace_back(std::make_unique<Bitmap>())->fill(~std::uint64_t{0});
+    regions_.emplace_back(arena_.create_object<Bitmap>())->fill(~std::uint64_t{0});
     region_free_counts_.push_back(0);
   }
   while (end_address_ < end_address) {
@@ -205,13 +206,18 @@ void Allocator::load_region(std::size_t index, const Bitmap& mapped) {
   if (index >= regions_.size()) {
     throw make_damage("bitmap page {} is beyond the device's block_count={}", index, end_address_);
   }
-  const Bitmap& used = *regions_[index];
+  Bitmap& used = *regions_[index];
+  std::uint64_t conflicts = 0;
+  std::uint32_t block_count = 0;
   for (std::size_t word_index = 0; word_index < kRegionWordCount; ++word_index) {
-    if ((used[word_index] & mapped[word_index]) != 0) {
-      throw make_damage("bitmap page {} names a block that is in use or outside the device", index);
-    }
-    mark_used(index * kRegionWordCount + word_index, mapped[word_index]);
+    conflicts |= used[word_index] & mapped[word_index];
+    used[word_index] |= mapped[word_index];
+    block_count += count_bits(mapped[word_index]);
   }
+  if (conflicts != 0)
+    throw make_damage("bitmap page {} names a block that is in use or outside the device", index);
+  region_free_counts_[index] -= block_count;
+  free_count_ -= block_count;
 }
 
 // The step comes out of the writable space at once, so it must leave most of the headroom.

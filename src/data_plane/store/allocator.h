@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <deque>
-#include <memory>
 #include <span>
 #include <vector>
 
+#include "data_plane/store/arena.h"
 #include "data_plane/store/io_queue.h"
 
 namespace keel::store {
@@ -17,7 +17,7 @@ namespace keel::store {
 // finds the used blocks in the reference counts, the checkpoint, the backlogs and the log.
 class Allocator {
  public:
-  explicit Allocator(IoQueue& io_queue) : io_queue_(io_queue) {}
+  Allocator(IoQueue& io_queue, Arena& arena) : io_queue_(io_queue), arena_(arena) {}
 
   // Must come first. Throws a Failure if the log's segments are invalid.
   void open(const Superblock& superblock);
@@ -95,8 +95,9 @@ class Allocator {
   bool select_sparse_region();
 
   IoQueue& io_queue_;
+  Arena& arena_;
   // The used blocks, and those that the allocator does not manage.
-  std::vector<std::unique_ptr<Bitmap>> regions_;
+  std::vector<Bitmap*> regions_;
   std::vector<std::uint16_t> region_free_counts_;
   std::uint64_t first_address_ = 0;
   std::uint64_t end_address_ = 0;  // Of the managed blocks.

@@ -25,29 +25,17 @@ std::size_t Backlog::find_index(const std::vector<Entry>& group, Key key) {
          group.begin();
 }
 
-std::uint64_t Backlog::count_leaves(std::span<const Entry> entries) {
-  std::uint64_t count = 0;
-  Key previous_leaf = kKeyEnd;
-  for (const Entry& entry : entries) {
-    const Key leaf = entry.key / kLeafEntryCount;
-    count += std::exchange(previous_leaf, leaf) != leaf ? 1 : 0;
-  }
-  return count;
-}
-
 std::optional<Backlog::Entry> Backlog::insert(const Entry& entry) {
   const Key key = entry.key;
-  std::vector<Entry>& group = groups_[key >> kGroupBits];
+  Group& owner = groups_.ensure_value(key >> kGroupBits);
+  std::vector<Entry>& group = owner.entries;
   const std::size_t index = find_index(group, key);
   if (index < group.size() && group[index].key == key) {
     if (entry.version.sequence <= group[index].version.sequence) return entry;
     return std::exchange(group[index], entry);
   }
-  const auto is_in_leaf = [&](std::size_t other_index) {
-    return other_index < group.size() && (group[other_index].key ^ key) < kLeafEntryCount;
-  };
-  if (!is_in_leaf(index) && !is_in_leaf(index - 1)) ++leaf_count_;
-  if (group.size() == group.capacity()) group.reserve(group.size() + group.size() / 4 + 2);
+  if (owner.add_to_filter(key)) ++leaf_count_;
+  if (group.size() == group.capacity()) group.reserve(group.size() + group.size() / 8 + 2);
   group.insert(group.begin() + static_cast<std::ptrdiff_t>(index), entry);
   ++block_count_;
   return std::nullopt;
@@ -55,24 +43,26 @@ std::optional<Backlog::Entry> Backlog::insert(const Entry& entry) {
 
 void Backlog::append_entries(std::span<const Entry> entries) {
   block_count_ += entries.size();
-  leaf_count_ += count_leaves(entries);
   for (auto first = entries.begin(); first != entries.end();) {
     const Key group_key = Key{first->key} >> kGroupBits;
     const auto end = std::find_if(first, entries.end(), [group_key](const Entry& entry) {
       return Key{entry.key} >> kGroupBits != group_key;
     });
-    groups_.try_emplace(groups_.end(), group_key, first, end);
-    first = end;
+    Group& group = groups_.ensure_value(group_key);
+    group.entries.assign(first, end);
+    for (; first != end; ++first) leaf_count_ += group.add_to_filter(first->key) ? 1 : 0;
   }
 }
 
 void Backlog::extract_entries(Key first_key, Key end_key, std::vector<Entry>& output) {
   output.clear();
-  for (auto found = groups_.lower_bound(first_key >> kGroupBits);
-       found != groups_.end() && found->first << kGroupBits < end_key; ++found) {
-    std::vector<Entry>& group = found->second;
-    const auto first = std::ranges::partition_point(
-        group, [=](const Entry& entry) { return entry.key < first_key; });
+  for (auto found = groups_.find_next_item(first_key >> kGroupBits);
+       found.value != nullptr && found.index << kGroupBits < end_key;
+       found = groups_.find_next_item(found.index + 1)) {
+    std::vector<Entry>& group = found.value->entries;
+    const std::size_t index =
+        found.index == first_key >> kGroupBits ? find_index(group, first_key) : 0;
+    const auto first = group.begin() + static_cast<std::ptrdiff_t>(index);
     if (first == group.end()) continue;
     // A dense group is extracted leaf by leaf.
     const Key limit_key = group.size() <= kLeafEntryCount
@@ -82,50 +72,63 @@ void Backlog::extract_entries(Key first_key, Key end_key, std::vector<Entry>& ou
         first, group.end(), [=](const Entry& entry) { return entry.key < limit_key; });
     output.assign(first, end);
     group.erase(first, end);
-    if (group.empty()) groups_.erase(found);
+    for (const Entry& entry : output) {
+      if (std::exchange(found.value->filters[Group::get_leaf_index(entry.key)], 0) != 0)
+        --leaf_count_;
+    }
+    if (group.empty()) groups_.remove_value(found.index);
     block_count_ -= output.size();
-    leaf_count_ -= count_leaves(output);
     return;
   }
 }
 
-void Backlog::prefetch_group(Key key) const {
-  const auto found = groups_.find(key >> kGroupBits);
-  if (found == groups_.end()) return;
-  const std::vector<Entry>& group = found->second;
+std::span<Backlog::Entry> Backlog::find_entries(Key key) {
+  for (auto found = groups_.find_next_item(key >> kGroupBits); found.value != nullptr;
+       found = groups_.find_next_item(found.index + 1)) {
+    std::vector<Entry>& group = found.value->entries;
+    const std::size_t index = found.index == key >> kGroupBits ? find_index(group, key) : 0;
+    if (index < group.size()) return std::span{group}.subspan(index);
+  }
+  return {};
+}
+
+void Backlog::prefetch_entries(Key key) const {
+  const Group* const found = groups_.find_value(key >> kGroupBits);
+  if (found == nullptr) return;
+  const std::vector<Entry>& group = found->entries;
   const std::size_t index = group.size() * (key % (Key{1} << kGroupBits)) >> kGroupBits;
   prefetch_bytes(&group[index], std::min<std::size_t>(group.size() - index, 32) * sizeof(Entry));
 }
 
 Version Backlog::find_version(Key key) const {
-  const Version trim = trims.find_version(key);
-  const auto found = groups_.find(key >> kGroupBits);
-  if (found == groups_.end()) return trim;
-  const std::vector<Entry>& group = found->second;
+  const Version waiting = waiting_updates.find_version(key);
+  const Group* const found = groups_.find_value(key >> kGroupBits);
+  if (found == nullptr || !found->may_contain(key)) return waiting;
+  const std::vector<Entry>& group = found->entries;
   const std::size_t index = find_index(group, key);
-  if (index == group.size() || group[index].key != key) return trim;
-  return select_version({group[index].version}, trim);
+  if (index == group.size() || group[index].key != key) return waiting;
+  return select_version({group[index].version}, waiting);
 }
 
 Run Backlog::find_run(Key key, Sequence after_sequence) const {
-  Run run = trims.find_run(key);
-  const auto found = groups_.lower_bound(key >> kGroupBits);
-  if (found == groups_.end()) return run;
-  const std::vector<Entry>& group = found->second;
-  std::size_t index = found->first == key >> kGroupBits ? find_index(group, key) : 0;
+  Run run = waiting_updates.find_run(key);
+  const auto found = groups_.find_next_item(key >> kGroupBits);
+  if (found.value == nullptr) return run;
+  const std::vector<Entry>& group = found.value->entries;
+  std::size_t index = found.index == key >> kGroupBits ? find_index(group, key) : 0;
   const std::size_t end_index = std::min(group.size(), index + kLeafEntryCount);
   while (index < end_index && group[index].version.sequence <= after_sequence) ++index;
 
-  const Key next_key = index < group.size() ? group[index].key : (found->first + 1) << kGroupBits;
+  const Key next_key = index < group.size() ? group[index].key : (found.index + 1) << kGroupBits;
   if (next_key == key) return {select_version({group[index].version}, run.version), key + 1};
   run.end_key = std::min(run.end_key, next_key);
   return run;
 }
 
 std::size_t Backlog::count_leaf_entries(Key first_key) const {
-  const auto found = groups_.find(first_key >> kGroupBits);
-  if (found == groups_.end()) return 0;
-  const std::vector<Entry>& group = found->second;
+  const Group* const found = groups_.find_value(first_key >> kGroupBits);
+  if (found == nullptr) return 0;
+  const std::vector<Entry>& group = found->entries;
   const auto first = group.begin() + static_cast<std::ptrdiff_t>(find_index(group, first_key));
   return std::find_if(
              first, group.end(),
@@ -134,10 +137,11 @@ std::size_t Backlog::count_leaf_entries(Key first_key) const {
 }
 
 Key Backlog::find_end_key(Key first_key, std::uint64_t count) const {
-  for (auto found = groups_.lower_bound(first_key >> kGroupBits); found != groups_.end(); ++found) {
-    const std::vector<Entry>& group = found->second;
+  for (auto found = groups_.find_next_item(first_key >> kGroupBits); found.value != nullptr;
+       found = groups_.find_next_item(found.index + 1)) {
+    const std::vector<Entry>& group = found.value->entries;
     const std::size_t index =
-        found->first == first_key >> kGroupBits ? find_index(group, first_key) : 0;
+        found.index == first_key >> kGroupBits ? find_index(group, first_key) : 0;
     if (count <= group.size() - index)
       return (group[index + count - 1].key | (kLeafEntryCount - 1)) + 1;
     count -= group.size() - index;

@@ -1,17 +1,17 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
+#include <array>
 #include <optional>
 #include <vector>
 
+#include "common/base/prefetch.h"
 #include "data_plane/store/delta.h"
 #include "data_plane/store/journal.h"
 
 namespace keel::store {
 
 // The updates of one layer that checkpoints have saved without merging them into its tree. They lie
-// between the tree and the deltas. None is a repair, and only checkpoints change them.
+// between the tree and the deltas. No entry is a repair, and only checkpoints change them.
 class Backlog {
  public:
   struct Entry {
@@ -21,7 +21,7 @@ class Backlog {
   };
 
   Backlog(std::uint32_t backlog_id, std::pmr::memory_resource* memory)
-      : id(backlog_id), trims(memory) {}
+      : id(backlog_id), waiting_updates(memory), groups_(memory) {}
 
   // Keeps the entry with the higher sequence, or the present one. Returns the other, if any.
   std::optional<Entry> insert(const Entry& entry);
@@ -31,8 +31,10 @@ class Backlog {
   // if there are none. Both keys are multiples of kLeafEntryCount.
   void extract_entries(Key first_key, Key end_key, std::vector<Entry>& output);
 
-  // Starts to load what insert() needs for `key` into the CPU's cache.
-  void prefetch_group(Key key) const;
+  // Start to load into the CPU's cache: what find_version() mostly needs, and then what insert()
+  // needs too.
+  void prefetch_group(Key key) const { prefetch_bytes(groups_.find_value(key >> kGroupBits), 1); }
+  void prefetch_entries(Key key) const;
   Version find_version(Key key) const;
   // May show blocks up to `after_sequence` as never written, which makes the run longer.
   Run find_run(Key key, Sequence after_sequence) const;
@@ -42,16 +44,17 @@ class Backlog {
   std::size_t count_leaf_entries(Key first_key) const;
   std::uint64_t get_block_count() const { return block_count_; }
   // See Layer::update_page_demand.
-  std::uint64_t count_paths() const { return leaf_count_ + 2 * trims.get_trims().size(); }
-  bool is_empty() const { return groups_.empty() && trims.is_empty(); }
+  std::uint64_t count_paths() const {
+    return leaf_count_ + 2 * waiting_updates.get_trims().size() + waiting_updates.get_block_count();
+  }
+  bool is_empty() const { return groups_.is_empty() && waiting_updates.is_empty(); }
 
-  // By key >> kGroupBits. None is empty, and each is in the order of its keys.
-  using Groups = absl::btree_map<Key, std::vector<Entry>>;
-  Groups& get_groups() { return groups_; }
+  // Returns some consecutive entries, the first of which is the lowest from `key` on, or none.
+  std::span<Entry> find_entries(Key key);
 
   const std::uint32_t id;
-  Delta trims;       // Only while the layer has a base.
-  Sequence layer{};  // The layer's name as of the last checkpoint, unless it is deleted.
+  Delta waiting_updates;  // Trims and repairs, only while the layer has a base.
+  Sequence layer{};       // The layer's name as of the last checkpoint, unless it is deleted.
   bool is_deleted = false;
 
   // The state of the round-robin merge.
@@ -59,16 +62,29 @@ class Backlog {
   std::uint64_t peak_block_count = 0;  // Since next_key was last zero.
   double credit = 0;                   // In entries.
   std::uint64_t quota = 0;             // The entries that the running checkpoint merges.
-  bool is_urgent = false;              // A fork should soon get its tree.
+  bool is_urgent = false;              // A fork or an import should soon get the tree.
 
  private:
   // A group has about 50 entries in a uniformly written map.
   static constexpr unsigned kGroupBits = 12;
 
-  static std::size_t find_index(const std::vector<Entry>& group, Key key);
-  static std::uint64_t count_leaves(std::span<const Entry> entries);
+  struct alignas(64) Group {
+    // Returns false for five of six absent keys, which spares their cache miss in `entries`.
+    bool may_contain(Key key) const { return (filters[get_leaf_index(key)] >> key % 16 & 1) != 0; }
+    static unsigned get_leaf_index(Key key) { return key % (1 << kGroupBits) / kLeafEntryCount; }
+    // Returns whether `key` is the first in its leaf.
+    bool add_to_filter(Key key) {
+      std::uint16_t& filter = filters[get_leaf_index(key)];
+      return std::exchange(filter, filter | 1 << key % 16) == 0;
+    }
 
-  Groups groups_;
+    std::vector<Entry> entries;  // Not empty, and in the order of their keys.
+    std::array<std::uint16_t, (1 << kGroupBits) / kLeafEntryCount> filters{};  // By leaf.
+  };
+
+  static std::size_t find_index(const std::vector<Entry>& group, Key key);
+
+  RadixMap<Group> groups_;  // By key >> kGroupBits.
   std::uint64_t block_count_ = 0;
   std::uint64_t leaf_count_ = 0;
 };

@@ -68,14 +68,8 @@ class BacklogLoader {
     backlog.layer = stored.layer;
     backlog.is_deleted = stored.is_deleted != 0;
     backlog.next_key = stored.next_key;
-    for (std::uint32_t index = 0; index < stored.trim_count; ++index) {
-      const auto trim = decoder.read<StoredTrim>();
-      if (trim.first_key >= trim.end_key || trim.end_key > kKeyEnd || trim.entry.has_address())
-        throw make_damage("invalid trim with first_key={} end_key={}", trim.first_key,
-                          trim.end_key);
-      backlog.trims.add_trim(trim.first_key, trim.end_key, trim.entry);
-      layer.restore_bounds(trim.entry.sequence, trim.end_key - 1);
-    }
+    for (std::uint32_t index = 0; index < stored.update_count; ++index)
+      restore_waiting_update(layer, decoder.read<StoredUpdate>());
     states_[stored.id].base_id = stored.base_id;
   }
 
@@ -131,6 +125,22 @@ class BacklogLoader {
                         to_integer(stored.member_id), to_integer(stored.layer));
     }
     return member->select_layer(stored.layer);
+  }
+
+  void restore_waiting_update(Layer& layer, const StoredUpdate& update) const {
+    const auto& [first_key, end_key, entry] = update;
+    Delta& updates = layer.get_backlog()->waiting_updates;
+    if (first_key >= end_key || end_key > kKeyEnd ||
+        (entry.has_address() && end_key != first_key + 1))
+      throw make_damage("invalid update with first_key={} end_key={}", first_key, end_key);
+    if (entry.has_address()) {
+      store_.allocator.claim(entry.pointer.address);
+      if (updates.add_block(first_key, {entry, /*is_repair=*/true}).superseded_address != 0)
+        throw make_damage("a backlog has two repairs of key={}", first_key);
+    } else {
+      updates.add_trim(first_key, end_key, entry);
+    }
+    layer.restore_bounds(entry.sequence, end_key - 1);
   }
 
   void restore_entries(Layer& layer, std::vector<Backlog::Entry> entries) {

@@ -8,7 +8,6 @@ namespace {
 // The following are entries for each page of StoreOptions::journal_threshold.
 constexpr std::uint64_t kTargetFactorMin = 64;
 constexpr double kIdleFactor = 16;
-constexpr double kUrgentFactor = 64;
 
 }  // namespace
 
@@ -16,12 +15,14 @@ constexpr double kUrgentFactor = 64;
 // so its weight must be small for the target to converge.
 std::uint64_t BacklogPlanner::get_block_count_target() const {
   const Allocator& allocator = store_.allocator;
+  const StoreUsage usage = allocator.get_usage();
   const std::uint64_t count =
       std::min(kBacklogEntryCountPerPage *
                    (allocator.get_map_page_count() + allocator.get_page_demand() / 8),
-               store_.io_queue.get_block_count_limit() / kDeviceBlocksPerBacklogEntry);
+               get_backlog_entry_count_max(usage.capacity_block_count - usage.free_block_count,
+                                           store_.io_queue.get_block_count_limit()));
   return std::min(std::max(count, kTargetFactorMin * store_.journal_threshold),
-                  allocator.get_usage().free_block_count / kFreeBlocksPerBacklogEntry + 1);
+                  usage.free_block_count / kFreeBlocksPerBacklogEntry + 1);
 }
 
 Task BacklogPlanner::add_totals(Totals& totals) {
@@ -32,10 +33,8 @@ Task BacklogPlanner::add_totals(Totals& totals) {
     totals.peak_block_count += peak_count;
     if (layer->get_base() != nullptr || layer->has_forks())
       totals.waiting_peak_block_count += peak_count;
-    if (layer->get_base() == nullptr && layer->has_forks()) {
-      ++totals.base_count;
-      totals.urgent_base_count += backlog.is_urgent ? 1 : 0;
-    }
+    if (layer->get_base() == nullptr && layer->has_forks()) ++totals.base_count;
+    if (layer->get_base() == nullptr && backlog.is_urgent) ++totals.urgent_count;
     co_await store_.runner.charge(4 * kItemCost);
   }
 }
@@ -74,16 +73,18 @@ Task BacklogPlanner::plan_checkpoint(CheckpointMode mode, std::uint64_t deferred
   const double base_credit =
       std::max(fraction * totals.waiting_peak_block_count, kIdleFactor * threshold) /
       std::max(totals.base_count, 1.0);
-  const double urgent_credit = kUrgentFactor * threshold / std::max(totals.urgent_base_count, 1.0);
+  const double urgent_credit = static_cast<double>(store_.member_context.urgent_entry_count) /
+                               std::max(totals.urgent_count, 1.0);
 
   for (const auto& [id, layer] : store_.backlogs.layers) {
     Backlog& backlog = *layer->get_backlog();
     const bool has_base = layer->get_base() != nullptr;
     if (!has_base && layer->has_forks()) {
-      backlog.credit += base_credit + (backlog.is_urgent ? urgent_credit : 0);
+      backlog.credit += base_credit;
     } else if (!has_base) {
       backlog.credit += fraction * static_cast<double>(backlog.peak_block_count) + idle_credit;
     }
+    if (!has_base && backlog.is_urgent) backlog.credit += urgent_credit;
     // Each merge also rewrites the path to the root, which many leaves should share.
     const auto credit = static_cast<std::uint64_t>(backlog.credit);
     backlog.quota =

@@ -23,7 +23,7 @@ class BacklogPlanner {
     double peak_block_count = 0;
     double waiting_peak_block_count = 0;  // Of the layers that have a base or forks.
     double base_count = 0;                // Of the layers that have forks, but no base.
-    double urgent_base_count = 0;
+    double urgent_count = 0;              // Of the urgent backlogs whose layer has no base.
   };
 
   std::uint64_t get_block_count_target() const;

@@ -23,6 +23,28 @@ bool is_dense(const LeafUpdates& leaf, const Backlog* backlog, Key first_key) {
           count + backlog->count_leaf_entries(first_key) > kLeafEntryCountMax);
 }
 
+// Loads what the next few leaves of a frozen delta need into the CPU's cache, in two stages.
+class UpdatePrefetcher {
+ public:
+  explicit UpdatePrefetcher(Layer& layer) : layer_(layer) {
+    for (std::size_t count = 0; count < keys_.size() + 2; ++count) advance();
+  }
+
+  // Call it once for each leaf, in their order.
+  void advance() {
+    std::shift_left(keys_.begin(), keys_.end(), 1);
+    keys_.back() = layer_.get_frozen_delta().prefetch_next_leaf(keys_.back());
+    if (const Backlog* const backlog = layer_.get_backlog()) {
+      backlog->prefetch_group(keys_.back());
+      backlog->prefetch_entries(keys_.front());
+    }
+  }
+
+ private:
+  Layer& layer_;
+  std::array<Key, 4> keys_{};
+};
+
 }  // namespace
 
 Task BacklogUpdater::plan_checkpoint(CheckpointMode mode) {
@@ -91,8 +113,10 @@ Task BacklogUpdater::select_layer_updates(Layer& layer) {
       std::exchange(layer.needs_complete_tree, false) || mode_ == CheckpointMode::kComplete;
   if (layer.get_backlog() != nullptr) co_await recall_due_updates(layer, recalls_all);
   const bool has_entries = layer.get_backlog() != nullptr && !layer.get_backlog()->is_empty();
-  co_await sort_leaves(layer, can_defer_ && !recalls_all &&
-                                  !layer.get_frozen_delta().has_repair() &&
+  // An import waits for a live layer, which would otherwise defer as much as it merges.
+  const bool is_awaited = has_entries && layer.get_backlog()->is_urgent && !layer.has_forks();
+  co_await sort_leaves(layer, can_defer_ && !recalls_all && !is_awaited &&
+                                  layer.get_frozen_delta().get_repair_count() == 0 &&
                                   (has_entries || !layer.has_forks()));
   if (layer.get_backlog() != nullptr && layer.get_backlog()->is_empty()) destroy_backlog(layer);
   co_await store_.runner.charge(kLookupCost);
@@ -100,28 +124,28 @@ Task BacklogUpdater::select_layer_updates(Layer& layer) {
 
 Task BacklogUpdater::defer_all_updates(Layer& layer) {
   Delta& delta = layer.get_frozen_delta();
-  KEEL_ASSERT(!delta.has_repair());  // Layer::add_write has required the trees of all bases.
   Backlog& backlog = ensure_backlog(layer);
+  UpdatePrefetcher prefetcher(layer);
   for (Key key = delta.find_next_block_key(0); key < kKeyEnd;
        key = delta.find_next_block_key(key)) {
+    prefetcher.advance();
     co_await store_.runner.charge(defer_leaf(layer, key - key % kLeafEntryCount));
     if (slots_.size() >= kJournalSlotCount) co_await write_slots(kJournalSlotCount);
   }
-  while (delta.move_trim_to(backlog.trims)) co_await store_.runner.charge(kLookupCost);
+  while (delta.move_trim_to(backlog.waiting_updates)) co_await store_.runner.charge(kLookupCost);
 
   has_waiting_fork_ = true;
-  if (backlog.trims.is_empty() && layer.count_bases() < Layer::kBaseCountTarget) co_return;
+  if (backlog.waiting_updates.is_empty() && layer.count_bases() < Layer::kBaseCountTarget)
+    co_return;
   has_urgent_fork_ = true;
-  for (Layer* base = layer.get_base(); base != nullptr && base->get_backlog() != nullptr;
-       base = base->get_base()) {
-    base->get_backlog()->is_urgent = true;
-  }
+  layer.get_base()->mark_backlogs_urgent();
 }
 
 Task BacklogUpdater::recall_due_updates(Layer& layer, bool recalls_all) {
   Backlog& backlog = *layer.get_backlog();
   Delta& delta = layer.get_frozen_delta();
-  while (backlog.trims.move_trim_to(delta)) co_await store_.runner.charge(kLookupCost);
+  while (backlog.waiting_updates.move_trim_to(delta)) co_await store_.runner.charge(kLookupCost);
+  co_await recall_repairs(backlog, &delta);
 
   // A trim frees its blocks with this checkpoint.
   for (const auto& [end_key, trim] : delta.get_trims()) {
@@ -155,8 +179,10 @@ Task BacklogUpdater::recall_due_updates(Layer& layer, bool recalls_all) {
 Task BacklogUpdater::sort_leaves(Layer& layer, bool can_defer) {
   if (!can_defer && layer.get_backlog() == nullptr) co_return;
   Delta& delta = layer.get_frozen_delta();
+  UpdatePrefetcher prefetcher(layer);
   for (Key key = delta.find_next_block_key(0); key < kKeyEnd;
        key = delta.find_next_block_key(key + kLeafEntryCount)) {
+    prefetcher.advance();
     key -= key % kLeafEntryCount;
     const LeafUpdates& leaf = *delta.find_leaf(key);
     Duration cost = 4 * kItemCost;
@@ -181,12 +207,15 @@ Duration BacklogUpdater::defer_leaf(Layer& layer, Key first_key) {
   Delta& delta = layer.get_frozen_delta();
   const LeafUpdates& leaf = *delta.find_leaf(first_key);
   const RunIndex run_index = backlogs.journal.get_open_run_index();
-  backlog.prefetch_group(delta.prefetch_later_leaf(first_key));
   const std::size_t count = leaf.get_versions().size();
   Key next_key = first_key;
   for (const Version& version : leaf.get_versions()) {
     const Key key = leaf.find_next_key(next_key);
     next_key = key + 1;
+    if (version.is_repair) {
+      retire_block(backlog.waiting_updates.add_block(key, version).superseded_address);
+      continue;
+    }
     const std::optional<Backlog::Entry> superseded =
         backlog.insert({key, run_index, version.entry});
     if (superseded) {
@@ -217,7 +246,7 @@ Task BacklogUpdater::recall_range(Layer& layer, Key first_key, Key end_key,
           entry.version.sequence < trim_sequence
               ? entry.version.pointer.address
               : layer.get_frozen_delta().add_recalled_block(entry.key, entry.version);
-      if (superseded_address != 0) store_.allocator.retire(superseded_address);
+      retire_block(superseded_address);
     }
     co_await store_.runner.charge(kLookupCost + entries_.size() * 4 * kItemCost);
   } while (!entries_.empty());
@@ -227,10 +256,36 @@ Task BacklogUpdater::recall_range(Layer& layer, Key first_key, Key end_key,
   if (slots_.size() >= kJournalSlotCount) co_await write_slots(kJournalSlotCount);
 }
 
+// Without a `destination`, this frees their blocks.
+Task BacklogUpdater::recall_repairs(Backlog& backlog, Delta* destination) {
+  Delta& repairs = backlog.waiting_updates;
+  for (Key key = repairs.find_next_block_key(0); key < kKeyEnd;
+       key = repairs.find_next_block_key(key)) {
+    const LeafUpdates& leaf = *repairs.find_leaf(key);
+    const std::size_t count = leaf.get_versions().size();
+    Key next_key = key;
+    for (const Version& repair : leaf.get_versions()) {
+      const Key block_key = leaf.find_next_key(next_key);
+      next_key = block_key + 1;
+      const bool is_current =
+          destination != nullptr && !destination->find_version(block_key).supersedes(repair.entry);
+      retire_block(is_current ? destination->add_block(block_key, repair).superseded_address
+                              : repair.entry.pointer.address);
+    }
+    repairs.remove_leaf(key - key % kLeafEntryCount);
+    co_await store_.runner.charge(kLookupCost + count * 8 * kItemCost);
+  }
+}
+
+void BacklogUpdater::retire_block(Address address) {
+  if (address != 0) store_.allocator.retire(address);
+}
+
 // `layer` is deleted, and has no forks.
 Task BacklogUpdater::discard_layer(Layer& layer) {
   layer.leave_base();
   if (layer.get_backlog() == nullptr) co_return;
+  co_await recall_repairs(*layer.get_backlog(), nullptr);
   co_await recall_range(layer, 0, kKeyEnd, /*trim_sequence=*/kLiveLayer);
   destroy_backlog(layer);
 }
@@ -271,7 +326,8 @@ Task BacklogUpdater::rewrite_journal() {
   Journal& journal = store_.backlogs.journal;
   for (const auto& [id, layer] : store_.backlogs.layers) {
     Backlog& backlog = *layer->get_backlog();
-    for (auto& [group_key, entries] : backlog.get_groups()) {
+    for (auto entries = backlog.find_entries(0); !entries.empty();
+         entries = backlog.find_entries(Key{entries.back().key} + 1)) {
       for (Backlog::Entry& entry : entries) {
         --journal.get_run(entry.run_index).reference_count;
         entry.run_index = journal.get_open_run_index();
@@ -302,19 +358,27 @@ Task BacklogUpdater::finish_checkpoint() {
 Task BacklogUpdater::encode_backlogs(std::vector<std::byte>& output) {
   for (const auto& [id, layer] : store_.backlogs.layers) {
     const Backlog& backlog = *layer->get_backlog();
-    const auto& trims = backlog.trims.get_trims();
+    const Delta& updates = backlog.waiting_updates;
+    const auto& trims = updates.get_trims();
     const Layer* const base = layer->get_base();
-    const StoredBacklog stored{.id = id,
-                               .base_id = base == nullptr ? 0 : base->get_backlog()->id,
-                               .trim_count = static_cast<std::uint32_t>(trims.size()),
-                               .is_deleted = backlog.is_deleted ? 1U : 0U,
-                               .next_key = backlog.next_key,
-                               .member_id = layer->member_id,
-                               .layer = backlog.layer};
+    const StoredBacklog stored{
+        .id = id,
+        .base_id = base == nullptr ? 0 : base->get_backlog()->id,
+        .update_count = static_cast<std::uint32_t>(trims.size() + updates.get_block_count()),
+        .is_deleted = backlog.is_deleted ? 1U : 0U,
+        .next_key = backlog.next_key,
+        .member_id = layer->member_id,
+        .layer = backlog.layer};
     append_bytes(output, get_object_bytes(stored));
     if (backlog.is_deleted) append_bytes(output, get_object_bytes(layer->encode({}, kLiveLayer)));
     for (const auto& [end_key, trim] : trims)
-      append_bytes(output, get_object_bytes(StoredTrim{trim.first_key, end_key, trim.entry}));
+      append_bytes(output, get_object_bytes(StoredUpdate{trim.first_key, end_key, trim.entry}));
+    for (Key key = updates.find_next_block_key(0); key < kKeyEnd;
+         key = updates.find_next_block_key(key + 1)) {
+      const MapEntry& entry = updates.find_leaf(key)->get_version(key).entry;
+      append_bytes(output, get_object_bytes(StoredUpdate{key, key + 1, entry}));
+      co_await store_.runner.charge(2 * kItemCost);
+    }
     co_await store_.runner.charge(kLookupCost + trims.size() * kItemCost);
   }
 }

@@ -19,12 +19,12 @@ class BacklogUpdater {
   Task plan_checkpoint(CheckpointMode mode);
   Task select_updates(bool has_many_leaves);
   Task finish_checkpoint();
-  // Appends a StoredBacklog and its trims for each backlog.
+  // Appends a StoredBacklog and its waiting updates for each backlog.
   Task encode_backlogs(std::vector<std::byte>& output);
 
   // Whether some layer has waited for the tree of its base since the last checkpoint.
   bool has_waiting_fork() const { return has_waiting_fork_; }
-  // And has trims or a long chain of bases, which should not wait.
+  // And has trims, repairs or a long chain of bases, which should not wait.
   bool has_urgent_fork() const { return has_urgent_fork_; }
 
  private:
@@ -39,6 +39,8 @@ class BacklogUpdater {
   Duration defer_leaf(Layer& layer, Key first_key);
   // Frees the blocks that are older than `trim_sequence` instead of moving them.
   Task recall_range(Layer& layer, Key first_key, Key end_key, Sequence trim_sequence = {});
+  Task recall_repairs(Backlog& backlog, Delta* destination);
+  void retire_block(Address address);
   Task discard_layer(Layer& layer);
 
   Backlog& ensure_backlog(Layer& layer);

@@ -89,7 +89,7 @@ TimePoint Checkpointer::get_deadline() const {
   const bool is_due = 2 * count_committed_log_blocks() >= log.get_block_count() ||
                       changes.update_count >= get_update_count_target() || can_relieve_growth ||
                       changes.has_slow_delta || !store_.garbage.empty() || is_reclaiming_ ||
-                      backlog_updater_.has_urgent_fork() ||
+                      backlog_updater_.has_urgent_fork() || tree_importer_.has_queued_operation() ||
                       ((changes.update_count > 0 || has_deferred_work()) && is_space_short());
   return is_due || needs_timer() ? kImmediately : std::min(idle_deadline_, garbage_deadline_);
 }
@@ -122,11 +122,6 @@ void Checkpointer::set_corrupt_ranges(std::vector<CorruptRange> ranges) {
   // The delay bounds the rate of checkpoints while the scrubber finds one block after another.
   if (has_new_corrupt_block_)
     garbage_deadline_ = std::min(garbage_deadline_, store_.io_queue.get_time() + kCheckpointDelay);
-}
-
-void Checkpointer::import_blocks(ImportOperation& operation) {
-  tree_importer_.enqueue(operation);
-  request_checkpoint();
 }
 
 void Checkpointer::start_timers(TimePoint now) {
@@ -185,10 +180,10 @@ Task Checkpointer::write_checkpoint(CheckpointMode mode) {
   frozen_leaf_count_ = estimate_leaf_writes();
   const bool has_many_leaves =
       store_.member_context.changes.deferrable_leaf_count >= store_.journal_threshold;
+  tree_importer_.select_operations();
   store_.directory.start_checkpoint();
   store_.allocator.start_checkpoint();
   tree_merger_.start_checkpoint();
-  tree_importer_.start_checkpoint();
 
   co_await backlog_updater_.select_updates(has_many_leaves);
   for (std::size_t index = 0; index < store_.directory.get_bucket_count(); ++index) {

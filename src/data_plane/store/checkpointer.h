@@ -23,7 +23,7 @@ class Checkpointer {
   // Whether a journal holds work for later checkpoints.
   bool has_deferred_work() const;
   void set_corrupt_ranges(std::vector<CorruptRange> ranges);
-  void import_blocks(ImportOperation& operation);
+  void import_blocks(ImportOperation& operation) { tree_importer_.enqueue(operation); }
 
   // Returns when the next checkpoint is due, provided that none is running.
   TimePoint get_deadline() const;

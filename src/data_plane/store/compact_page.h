@@ -3,18 +3,18 @@
 #include <algorithm>
 #include <array>
 
+#include "common/base/prefetch.h"
 #include "data_plane/store/format.h"
 
 namespace keel::store {
-
-// What the cache needs for a page beside its content.
-inline constexpr std::size_t kPageOverheadBytes = 176;
 
 // A lossless encoding of a page in 12.5 bytes an entry instead of 16. The sequences of a page
 // mostly have few different high parts: one for each holder, and for each 268 million of its
 // writes.
 class CompactPage {
  public:
+  CompactPage() {}  // NOLINT(modernize-use-equals-default): that would fill it with zeros.
+
   // Returns false if the page has too many high parts.
   bool encode(const LeafPage& page) {
     std::uint32_t high_part_count = 0;
@@ -37,7 +37,7 @@ class CompactPage {
   }
 
   MapEntry get_entry(unsigned index) const {
-    __builtin_prefetch(&high_parts_);
+    prefetch_bytes(&high_parts_, sizeof(high_parts_));
     const auto [address, checksum, sequence] = entries_[index];
     return {{address, checksum},
             Sequence{high_parts_[sequence >> kLowBits] | (sequence & kLowMask)}};

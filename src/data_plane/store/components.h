@@ -1,9 +1,6 @@
 #pragma once
 
-#include <absl/base/config.h>
-
 #include <deque>
-#include <memory_resource>
 
 #include "data_plane/store/backlog_set.h"
 #include "data_plane/store/cost_model.h"
@@ -19,7 +16,7 @@ struct Components {
         journal_threshold(options.journal_threshold),
         buffer_pool(pool),
         io_queue(device, failure_latch, options.read_error_timeout),
-        cache(io_queue, pool, failure_latch, options.map_cache_bytes,
+        cache(io_queue, pool, arena, failure_latch, options.map_cache_bytes,
               std::min(options.map_cache_bytes_max,
                        io_queue.get_block_count_limit() * kCacheBytesPerLeaf / kLeafEntryCount)) {}
 
@@ -42,22 +39,15 @@ struct Components {
   const bool omits_empty_trims;
   const std::uint64_t journal_threshold;
   BufferPool& buffer_pool;
+  Arena arena;
   FailureLatch failure_latch;
   IoQueue io_queue;
   PageCache cache;
-  Allocator allocator{io_queue};
-  ReferenceCounts reference_counts{buffer_pool};
+  Allocator allocator{io_queue, arena};
+  ReferenceCounts reference_counts{buffer_pool, arena};
   LogWriter log_writer{io_queue, buffer_pool};
   Reader reader{io_queue, buffer_pool, cache, log_writer};
-  // For the deltas and the tails.
-#ifdef ABSL_HAVE_ADDRESS_SANITIZER
-  // Abseil's B-tree frees its nodes partly poisoned, so a pool cannot reuse them.
-  std::pmr::memory_resource& memory = *std::pmr::new_delete_resource();
-#else
-  std::pmr::unsynchronized_pool_resource memory{
-      {.largest_required_pool_block = kLeafEntryCount * sizeof(Version)}};
-#endif
-  MemberContext member_context{allocator, log_writer, reader, &memory};
+  MemberContext member_context{allocator, log_writer, reader, &arena, 64 * journal_threshold};
   Directory directory{member_context};
   BacklogSet backlogs;
 

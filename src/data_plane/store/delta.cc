@@ -14,15 +14,16 @@ Key get_leaf_key(Key key) { return key - key % kLeafEntryCount; }
 }  // namespace
 
 LeafUpdates& Delta::ensure_leaf(Key key) {
-  const auto [position, is_new_leaf] = leaves_.try_emplace(get_leaf_key(key));
-  auto allocator = leaves_.get_allocator();
-  if (is_new_leaf) position->second = allocator.new_object<LeafUpdates>(allocator.resource());
-  return *position->second;
+  LeafUpdates*& leaf = leaves_.ensure_value(key / kLeafEntryCount);
+  std::pmr::memory_resource* const memory = leaves_.get_memory();
+  if (leaf == nullptr)
+    leaf = std::pmr::polymorphic_allocator<>{memory}.new_object<LeafUpdates>(memory);
+  return *leaf;
 }
 
 Delta::Insertion Delta::add_block(Key key, const Version& version) {
   LeafUpdates& leaf = ensure_leaf(key);
-  has_repair_ |= version.is_repair;
+  repair_count_ += version.is_repair ? 1 : 0;
   if (!leaf.contains(key)) {
     leaf.insert(key, version);
     ++block_count_;
@@ -47,10 +48,11 @@ Address Delta::add_recalled_block(Key key, const MapEntry& entry) {
 }
 
 void Delta::remove_leaf(Key first_key) {
-  const auto found = leaves_.find(first_key);
-  block_count_ -= found->second->get_versions().size();
-  leaves_.get_allocator().delete_object(found->second);
-  leaves_.erase(found);
+  LeafUpdates* const leaf = find_leaf(first_key);
+  block_count_ -= leaf->get_versions().size();
+  std::pmr::polymorphic_allocator<>{leaves_.get_memory()}.delete_object(leaf);
+  leaves_.remove_value(first_key / kLeafEntryCount);
+  if (leaves_.is_empty()) repair_count_ = 0;
 }
 
 bool Delta::move_trim_to(Delta& destination) {
@@ -94,17 +96,15 @@ void Delta::add_trim(Key first_key, Key end_key, const MapEntry& entry) {
 }
 
 LeafUpdates* Delta::find_leaf(Key key) const {
-  const auto found = leaves_.find(get_leaf_key(key));
-  return found == leaves_.end() ? nullptr : found->second;
+  LeafUpdates* const* const leaf = leaves_.find_value(key / kLeafEntryCount);
+  return leaf == nullptr ? nullptr : *leaf;
 }
 
-Key Delta::prefetch_later_leaf(Key key) const {
-  constexpr unsigned kDistance = 4;
-  auto leaf = leaves_.lower_bound(key);
-  for (unsigned count = 0; count < kDistance && leaf != leaves_.end(); ++count) ++leaf;
-  if (leaf == leaves_.end()) return kKeyEnd;
-  prefetch_object(*leaf->second);
-  return leaf->first;
+Key Delta::prefetch_next_leaf(Key key) const {
+  const auto [index, leaf] = leaves_.find_next_item(key / kLeafEntryCount + 1);
+  if (leaf == nullptr) return kKeyEnd;
+  prefetch_object(**leaf);
+  return index * kLeafEntryCount;
 }
 
 bool Delta::has_update_in_leaf(Key key) const {
@@ -138,8 +138,9 @@ Run Delta::find_run(Key key) const {
 }
 
 Key Delta::find_next_block_key(Key key) const {
-  for (auto leaf = leaves_.lower_bound(get_leaf_key(key)); leaf != leaves_.end(); ++leaf) {
-    const Key next_key = leaf->second->find_next_key(std::max(key, leaf->first));
+  for (auto leaf = leaves_.find_next_item(key / kLeafEntryCount); leaf.value != nullptr;
+       leaf = leaves_.find_next_item(leaf.index + 1)) {
+    const Key next_key = (*leaf.value)->find_next_key(std::max(key, leaf.index * kLeafEntryCount));
     if (next_key != kKeyEnd) return next_key;
   }
   return kKeyEnd;
@@ -152,22 +153,17 @@ Key Delta::find_next_key(Key key) const {
 }
 
 Key Delta::get_last_key() const {
-  return std::max(leaves_.empty() ? 0 : leaves_.rbegin()->first,
+  return std::max(leaves_.get_last_index() * kLeafEntryCount,
                   trims_.empty() ? 0 : trims_.rbegin()->first - 1);
 }
 
 std::size_t Delta::remove_some(std::size_t count_max) {
-  const std::size_t leaf_count = std::min(leaves_.size(), count_max);
-  auto leaf = leaves_.begin();
-  for (std::size_t count = 0; count < leaf_count; ++count, ++leaf) {
-    block_count_ -= leaf->second->get_versions().size();
-    leaves_.get_allocator().delete_object(leaf->second);
-  }
-  leaves_.erase(leaves_.begin(), leaf);
+  std::size_t leaf_count = 0;
+  for (; leaf_count < count_max && !leaves_.is_empty(); ++leaf_count)
+    remove_leaf(leaves_.get_last_index() * kLeafEntryCount);
 
   const std::size_t trim_count = std::min(trims_.size(), count_max);
   trims_.erase(trims_.begin(), std::next(trims_.begin(), trim_count));
-  has_repair_ &= !leaves_.empty();
   return leaf_count + trim_count;
 }
 

@@ -5,6 +5,7 @@
 #include <memory_resource>
 
 #include "data_plane/store/leaf_updates.h"
+#include "data_plane/store/radix_map.h"
 
 namespace keel::store {
 
@@ -61,17 +62,17 @@ class Delta {
   Key find_next_block_key(Key key) const;
   // Returns null if no block in the leaf of `key` has an update.
   LeafUpdates* find_leaf(Key key) const;
-  // Starts to load a leaf shortly after that of `key` into the CPU's cache. Returns its first key,
-  // or kKeyEnd.
-  Key prefetch_later_leaf(Key key) const;
+  // Starts to load the leaf after that of `key` into the CPU's cache. Returns its first key, or
+  // kKeyEnd.
+  Key prefetch_next_leaf(Key key) const;
   // Disjoint ranges by their end key. They do not remove blocks.
   const Map<Trim>& get_trims() const { return trims_; }
   // Whether a block or a trim in the leaf of `key` has an update.
   bool has_update_in_leaf(Key key) const;
   bool has_trim_in_leaf(Key key) const;
-  // Whether a repair was added since the delta was last empty.
-  bool has_repair() const { return has_repair_; }
-  bool is_empty() const { return leaves_.empty() && trims_.empty(); }
+  // The repaired blocks that were added since the delta was last empty.
+  std::size_t get_repair_count() const { return repair_count_; }
+  bool is_empty() const { return leaves_.is_empty() && trims_.empty(); }
 
   // Removes up to `count_max` leaves and as many trims. Returns how many it removed.
   std::size_t remove_some(std::size_t count_max);
@@ -79,10 +80,10 @@ class Delta {
  private:
   LeafUpdates& ensure_leaf(Key key);
 
-  Map<LeafUpdates*> leaves_;  // Owned, not empty, and by their first key.
+  RadixMap<LeafUpdates*> leaves_;  // Owned, not empty, and by key / kLeafEntryCount.
   std::size_t block_count_ = 0;
   Map<Trim> trims_;
-  bool has_repair_ = false;
+  std::size_t repair_count_ = 0;
 };
 
 }  // namespace keel::store

@@ -286,11 +286,11 @@ struct JournalPage {
 };
 static_assert(Packed<JournalPage> && sizeof(JournalPage) == kBlockBytes);
 
-// Followed by a StoredLayer if the layer is deleted, and by its trims.
+// Followed by a StoredLayer if the layer is deleted, and by its waiting updates.
 struct StoredBacklog {
   std::uint32_t id = 0;
   std::uint32_t base_id = 0;  // Of the backlog of the layer's base, or zero.
-  std::uint32_t trim_count = 0;
+  std::uint32_t update_count = 0;
   std::uint32_t is_deleted = 0;
   Key next_key = 0;
   MemberId member_id{};
@@ -298,7 +298,8 @@ struct StoredBacklog {
 };
 static_assert(Packed<StoredBacklog> && sizeof(StoredBacklog) == 40);
 
-struct StoredTrim {
+// A trimmed or lost range or, with an address, the repair of one block.
+struct StoredUpdate {
   Key first_key = 0;
   Key end_key = 0;
   MapEntry entry;

@@ -8,7 +8,9 @@
 namespace keel::store {
 namespace {
 
-constexpr unsigned kBaseCountMax = 2 * Layer::kBaseCountTarget;
+// A chain of this many bases is merged at once: if that is quick, and however long it takes.
+constexpr unsigned kQuickBaseCountMax = 2 * Layer::kBaseCountTarget;
+constexpr unsigned kBaseCountMax = 128;
 
 }  // namespace
 
@@ -23,8 +25,10 @@ Layer::Layer(MemberContext& context, MemberId owner_id, Layer* base)
   base->forks_.push_back(this);
   sequence_max_ = base->sequence_max_;
   key_max_ = base->key_max_;
-  context.changes.has_slow_delta |= count_bases() >= kBaseCountTarget;
-  if (count_bases() >= kBaseCountMax) base->require_complete_tree();
+  const unsigned base_count = count_bases();
+  context.changes.has_slow_delta |= base_count >= kBaseCountTarget;
+  if (base_count >= (base->has_long_backlogs() ? kBaseCountMax : kQuickBaseCountMax))
+    base->require_complete_tree();
   context.changes.note_garbage();
 }
 
@@ -58,6 +62,12 @@ Version Layer::find_delta_version(Key key) const {
   return version;
 }
 
+void Layer::prefetch_backlogs(Key key) const {
+  for (const Layer* layer = this; layer != nullptr; layer = layer->base_) {
+    if (layer->backlog_) layer->backlog_->prefetch_group(key);
+  }
+}
+
 Run Layer::find_delta_run(Key key, Sequence after_sequence) const {
   Run run;
   const auto add_run = [&run](const Run& older) {
@@ -89,12 +99,19 @@ void Layer::list_readers(std::set<MemberId>& member_ids) const {
 
 std::size_t Layer::count_waiting_trims() const {
   return deltas_[active_index_].get_trims().size() +
-         (backlog_ ? backlog_->trims.get_trims().size() : 0);
+         (backlog_ ? backlog_->waiting_updates.get_trims().size() : 0);
 }
 
 std::uint64_t Layer::count_delta_blocks() const {
   return deltas_[0].get_block_count() + deltas_[1].get_block_count() +
-         (backlog_ ? backlog_->get_block_count() : 0);
+         (backlog_ ? backlog_->get_block_count() + backlog_->waiting_updates.get_block_count() : 0);
+}
+
+// Every checkpoint writes all waiting repairs, so they must be few.
+bool Layer::can_defer_repair() const {
+  const std::uint64_t count = deltas_[0].get_repair_count() + deltas_[1].get_repair_count() +
+                              (backlog_ ? backlog_->waiting_updates.get_block_count() : 0);
+  return count < context_.urgent_entry_count / 4 && base_->has_long_backlogs();
 }
 
 std::uint64_t Layer::count_allocated_blocks() const {
@@ -135,8 +152,7 @@ std::uint64_t Layer::add_write(const StoredWrite& write, bool is_repair) {
     return count_paths(extent) +
            std::min(extent.block_count, get_root().block_count) / kLeafEntryCount;
   }
-  // A backlog takes no repair, so the next checkpoint needs a tree for it.
-  if (is_repair && base_ != nullptr) base_->require_complete_tree();
+  if (is_repair && base_ != nullptr && !can_defer_repair()) base_->require_complete_tree();
   std::uint64_t leaf_count = 0;
   for (const BlockPointer& pointer : write.get_pointers()) {
     const Delta::Insertion insertion =
@@ -212,6 +228,19 @@ void Layer::leave_base() {
 void Layer::require_complete_tree() {
   for (Layer* layer = this; layer != nullptr; layer = layer->base_)
     layer->needs_complete_tree = true;
+}
+
+bool Layer::has_long_backlogs() const {
+  std::uint64_t count = 0;
+  for (const Layer* layer = this; layer != nullptr; layer = layer->base_)
+    count += layer->backlog_ ? layer->backlog_->get_block_count() : 0;
+  return count > context_.urgent_entry_count;
+}
+
+void Layer::mark_backlogs_urgent() {
+  for (const Layer* layer = this; layer != nullptr; layer = layer->base_) {
+    if (layer->backlog_) layer->backlog_->is_urgent = true;
+  }
 }
 
 StoredLayer Layer::encode(SnapshotId frozen_snapshot_id, Sequence frozen_sequence) const {

@@ -29,6 +29,8 @@ class Layer {
   // The blocks are those of this tree, with the versions of the backlogs and deltas over them.
   const Subtree& get_root() const;
   Version find_delta_version(Key key) const;
+  // Starts to load what that needs of the backlogs into the CPU's cache.
+  void prefetch_backlogs(Key key) const;
   // May show blocks up to `after_sequence` as never written.
   Run find_delta_run(Key key, Sequence after_sequence) const;
 
@@ -67,6 +69,10 @@ class Layer {
   void leave_base();
   // Has the next checkpoint merge all updates of this layer and its bases, however long that takes.
   void require_complete_tree();
+  // Whether that would merge more of their backlogs than a checkpoint should.
+  bool has_long_backlogs() const;
+  // Has the next checkpoints merge those backlogs, each as much as it should.
+  void mark_backlogs_urgent();
   StoredLayer encode(SnapshotId frozen_snapshot_id, Sequence frozen_sequence) const;
 
   Backlog* get_backlog() const { return backlog_.get(); }
@@ -97,6 +103,7 @@ class Layer {
 
  private:
   std::uint64_t count_delta_blocks() const;
+  bool can_defer_repair() const;
 
   MemberContext& context_;
   Layer* base_ = nullptr;

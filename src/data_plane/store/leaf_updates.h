@@ -6,6 +6,7 @@
 #include <bit>
 #include <memory_resource>
 
+#include "data_plane/store/bit_count.h"
 #include "data_plane/store/format.h"
 
 namespace keel::store {
@@ -64,10 +65,10 @@ class LeafUpdates {
   static std::size_t get_word_index(Key key) { return key % kLeafEntryCount / kWordBits; }
   static std::uint64_t get_bit(Key key) { return std::uint64_t{1} << key % kWordBits; }
 
-  int count_lower_keys(Key key) const {
-    int count = std::popcount(bitmap_[get_word_index(key)] & (get_bit(key) - 1));
+  unsigned count_lower_keys(Key key) const {
+    unsigned count = count_bits(bitmap_[get_word_index(key)] & (get_bit(key) - 1));
     for (std::size_t index = 0; index < get_word_index(key); ++index) {
-      count += std::popcount(bitmap_[index]);
+      count += count_bits(bitmap_[index]);
     }
     return count;
   }

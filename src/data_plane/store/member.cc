@@ -293,6 +293,7 @@ void Member::apply_advance(Sequence sequence) {
     }
     pop_tail();
   }
+  update_page_demand();
 }
 
 void Member::apply_delta_base(Sequence sequence) {

@@ -34,6 +34,8 @@ struct MemberContext {
   LogWriter& log_writer;
   Reader& reader;
   std::pmr::memory_resource* memory;
+  // The entries of urgent backlogs that one checkpoint merges: about half a second's work.
+  std::uint64_t urgent_entry_count;
   std::uint64_t checkpoint_count = 0;  // Of those started since the store was opened.
   Changes changes{};
   std::vector<LostRange> lost_ranges{};  // See Store::take_lost_ranges.

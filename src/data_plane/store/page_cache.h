@@ -1,15 +1,14 @@
 #pragma once
 
-#include <array>
+#include <absl/container/flat_hash_map.h>
+
 #include <boost/container/static_vector.hpp>
-#include <boost/intrusive/unordered_set.hpp>
 #include <deque>
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "common/base/buffer_pool.h"
-#include "data_plane/store/compact_page.h"
+#include "data_plane/store/admitted_pages.h"
 #include "data_plane/store/io_queue.h"
 
 namespace keel::store {
@@ -17,12 +16,9 @@ namespace keel::store {
 // Caches metadata pages by address. A page never changes once it has an address, so the cache has
 // no dirty state: it can evict any page that is not pinned or being transferred.
 //
-// Each volume that has cached pages has an equal quota. Pages within a quota are evicted last,
-// unless they have long been unused, so a scan replaces its own pages and not its neighbors'.
-//
-// A page is first *new*. After a few hundred further ones, it is either dropped, or *admitted* and
-// kept as a CompactPage. A full cache admits only a sample of the pages of a volume near its quota,
-// so the pages that it keeps are the frequently used ones.
+// A page is first *open*: it has a buffer, and can be pinned. After a few hundred further ones, it
+// is either dropped, or *admitted* and kept as a CompactPage. A full cache admits only a sample of
+// the pages of a volume near its quota, so the pages that it keeps are the frequently used ones.
 class PageCache {
   struct Page;
 
@@ -79,7 +75,7 @@ class PageCache {
   };
 
   // The capacity can rise up to `capacity_bytes_max`.
-  PageCache(IoQueue& io_queue, BufferPool& buffer_pool, FailureLatch& failure_latch,
+  PageCache(IoQueue& io_queue, BufferPool& buffer_pool, Arena& arena, FailureLatch& failure_latch,
             std::uint64_t capacity_bytes, std::uint64_t capacity_bytes_max);
 
   // In pages that are not compact.
@@ -103,7 +99,11 @@ class PageCache {
   }
   // Returns entry `index` of a map page, if that is loaded.
   std::optional<MapEntry> find_entry(Address address, unsigned index);
-  bool contains(Address address) const { return page_table_.count(address) > 0; }
+  // Starts to load what find_entry needs first into the CPU's cache.
+  void prefetch_page(Address address) const { admitted_pages_.prefetch_slot(address); }
+  bool contains(Address address) const {
+    return open_pages_.contains(address) || admitted_pages_.contains(address);
+  }
   // Reads a cached page from the device, and writes it again if that copy is corrupt. The caller
   // keeps the address from being reused while pin.is_verifying().
   void start_verification(const Pin& pin);
@@ -122,38 +122,28 @@ class PageCache {
   static constexpr std::size_t kUnwrittenCountMax = 48;
   static constexpr std::size_t kWriteRequestCountPerPace = 4;
   static constexpr std::size_t kWritePageCountMax = 8;
-  static constexpr std::size_t kFullPageBytes = kBlockBytes + kPageOverheadBytes;
+  static constexpr std::size_t kFullPageBytes = kBlockBytes + 176;  // With its Page.
 
-  using HashNode = boost::intrusive::unordered_set_base_hook<>;
-
-  struct Page : Transfer, ListNode<>, HashNode {
-    Page(PageCache& owner, BlockPointer page_pointer, Buffer page_data, std::uint32_t& account)
+  struct Page : Transfer, ListNode<> {
+    Page(PageCache& owner, BlockPointer page_pointer, Buffer page_data, VolumeId owner_volume_id)
         : pointer(page_pointer),
-          use_time(owner.insertion_count_),
+          volume_id(owner_volume_id),
           data(std::move(page_data)),
-          cache(owner),
-          volume_page_count(account) {}
+          cache(owner) {}
     void on_done() override { cache.finish_transfer(*this); }
     bool is_in_use() const { return pin_count > 0 || !is_done(); }
-    bool has_data() const { return data.get_block_count() > 0; }
-    std::size_t count_bytes() const {
-      return kPageOverheadBytes + (has_data() ? kBlockBytes : 0) +
-             (compact ? sizeof(CompactPage) : 0);
-    }
 
     BlockPointer pointer;
-    std::uint64_t use_time;  // The cache's insertion count.
-    std::unique_ptr<CompactPage> compact;
+    VolumeId volume_id;
     std::uint32_t pin_count = 0;
     PageState state = PageState::kUnwritten;
     std::uint8_t failed_read_count = 0;
-    bool is_new : 1 = true;  // It is in new_pages_. So is an admitted page that was decoded.
+    bool is_removed : 1 = false;  // From open_pages_, while it was in use.
     bool is_admitted : 1 = false;
     bool needs_admission : 1 = false;
-    Buffer data;                          // Only a compact page that is not new lacks it.
+    Buffer data;
     std::unique_ptr<Buffer> device_copy;  // In state kVerifying.
     PageCache& cache;
-    std::uint32_t& volume_page_count;
   };
 
   struct PageWrite : Transfer {
@@ -164,22 +154,14 @@ class PageCache {
     boost::container::static_vector<Pin, kWritePageCountMax> pins;
   };
 
-  struct AddressOfPage {
-    using type = Address;
-    Address operator()(const Page& page) const { return page.pointer.address; }
-  };
-  // Its bucket count is fixed, because a rehash would stall the core.
-  using PageTable =
-      boost::intrusive::unordered_set<Page, boost::intrusive::key_of_value<AddressOfPage>,
-                                      boost::intrusive::power_2_buckets<true>>;
-
   Pin load(BlockPointer pointer, VolumeId volume_id, PageState loading_state);
   Page& insert(BlockPointer pointer, Buffer data, VolumeId volume_id);
+  std::uint64_t count_used_bytes() const {
+    return open_page_count_ * kFullPageBytes + admitted_pages_.get_used_bytes();
+  }
   void make_space();
   void age_page(Page& page);
   bool should_admit(const Page& page);
-  void decode_page(Page& page);
-  void evict_one_page();
   void remove(Page& page);
   void start_transfer(Page& page, PageState state);
   void finish_transfer(Page& page);
@@ -193,18 +175,11 @@ class PageCache {
   std::uint64_t capacity_bytes_max_;
   std::uint64_t capacity_bytes_;
   ObjectPool<Page> page_pool_;
-  std::vector<PageTable::bucket_type> hash_buckets_;
-  PageTable page_table_;
-  IntrusiveList<Page> new_pages_;       // The oldest first.
-  IntrusiveList<Page> eviction_queue_;  // The others, in the order of their next probe.
-  std::size_t new_page_count_ = 0;
-  std::uint64_t used_bytes_ = 0;
+  absl::flat_hash_map<Address, Page*> open_pages_;
+  IntrusiveList<Page> aging_queue_;  // The open pages, also the removed ones. The oldest first.
+  std::size_t open_page_count_ = 0;  // In aging_queue_.
+  AdmittedPages admitted_pages_;     // An open page may be here too.
   std::uint32_t sample_state_ = 0;
-  std::size_t page_count_ = 0;
-  std::uint64_t insertion_count_ = 0;
-  // By volume_id modulo the size. Volumes that collide count as one.
-  std::array<std::uint32_t, 4093> volume_page_counts_{};
-  std::size_t volume_count_ = 0;  // Of those that have pages.
   ObjectPool<PageWrite> write_pool_;
   std::deque<Pin> write_queue_;
   std::size_t write_request_count_ = 0;

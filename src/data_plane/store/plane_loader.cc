@@ -16,8 +16,8 @@ ReferenceCounts::Page& add_page(Components& store, std::uint64_t region_index, u
   return store.reference_counts.get_page(region_index, plane);
 }
 
-std::unique_ptr<Bitmap> copy_bitmap(Bytes page) {
-  return std::make_unique<Bitmap>(*reinterpret_cast<const Bitmap*>(page.data()));
+Bitmap* copy_bitmap(Arena& arena, Bytes page) {
+  return arena.create_object<Bitmap>(*reinterpret_cast<const Bitmap*>(page.data()));
 }
 
 // Collects the words first, so that their cache misses overlap.
@@ -30,7 +30,7 @@ void apply_inversions(ReferenceCounts& counts, RunIndex run_index, const Inversi
     if (address / kRegionBlockCount >= counts.get_region_count()) continue;
     const ReferenceCounts::Region& region = counts.get_region(address / kRegionBlockCount);
     if (page.plane >= region.size()) continue;
-    inversions[count] = {region[page.plane].bits.get(), address};
+    inversions[count] = {region[page.plane].bits, address};
     count += run_index >= region[page.plane].first_unsaved_run ? 1 : 0;
   }
   for (const auto& [bits, address] : std::span{inversions}.first(count)) invert_bit(*bits, address);
@@ -38,7 +38,7 @@ void apply_inversions(ReferenceCounts& counts, RunIndex run_index, const Inversi
 
 Task mark_mapped_blocks(Components& store) {
   for (std::size_t index = 0; index < store.reference_counts.get_region_count(); ++index) {
-    if (const auto& bits = store.reference_counts.get_page(index, 0).bits)
+    if (const Bitmap* const bits = store.reference_counts.get_page(index, 0).bits)
       store.allocator.load_region(index, *bits);
     co_await store.runner.charge(kPageCost);
   }
@@ -63,11 +63,11 @@ Task load_planes(Components& store, std::span<const StoredPlanePage> pages,
     }
     ReferenceCounts::Page& page = get_page(index);
     page.pointer = pointers.emplace_back(stored.pointer);
-    if (stored.pointer.address == 0) page.bits = std::make_unique<Bitmap>();
+    if (stored.pointer.address == 0) page.bits = store.arena.create_object<Bitmap>();
     if (stored.saved_run_count < run_heads.size()) counts.mark_dirty(page, stored.saved_run_count);
   }
   const PageConsumer use_page = [&](std::size_t index, Bytes page) {
-    get_page(index).bits = copy_bitmap(page);
+    get_page(index).bits = copy_bitmap(store.arena, page);
   };
   co_await load_pages(store, pointers, use_page);
   const PageConsumer use_inversions = [&](RunIndex run_index, Bytes page) {
@@ -80,7 +80,8 @@ Task load_planes(Components& store, std::span<const StoredPlanePage> pages,
 Task load_legacy_counts(Components& store, std::span<const BlockPointer> bitmap_pages,
                         std::span<const BlockPointer> share_pages) {
   const PageConsumer use_bitmap_page = [&](std::size_t index, Bytes bytes) {
-    add_page(store, index, 0) = {.bits = copy_bitmap(bytes), .pointer = bitmap_pages[index]};
+    add_page(store, index, 0) = {.bits = copy_bitmap(store.arena, bytes),
+                                 .pointer = bitmap_pages[index]};
   };
   co_await load_pages(store, bitmap_pages, use_bitmap_page);
 
@@ -91,7 +92,8 @@ Task load_legacy_counts(Components& store, std::span<const BlockPointer> bitmap_
       for (; count != 0; count &= count - 1) {
         ReferenceCounts::Page& page =
             add_page(store, address / kRegionBlockCount, 1 + std::countr_zero(count));
-        if (!page.bits) page = {.bits = std::make_unique<Bitmap>(), .must_save = true};
+        if (page.bits == nullptr)
+          page = {.bits = store.arena.create_object<Bitmap>(), .must_save = true};
         invert_bit(*page.bits, address);
       }
       ++address;

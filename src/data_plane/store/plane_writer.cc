@@ -50,8 +50,9 @@ Task PlaneWriter::save_page(ReferenceCounts::Page& page) {
   store_.reference_counts.mark_saved(page);
   if (page.pointer.address != 0)
     retire_metadata_page(store_, std::exchange(page.pointer, {}).address);
-  if (page.bits && *page.bits == Bitmap{}) page.bits.reset();
-  if (!page.bits) {
+  if (page.bits != nullptr && *page.bits == Bitmap{})
+    store_.arena.destroy_object(std::exchange(page.bits, nullptr));
+  if (page.bits == nullptr) {
     co_await store_.runner.charge(kPageCost);
     co_return;
   }

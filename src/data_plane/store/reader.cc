@@ -45,6 +45,10 @@ void Reader::read(const MapView& map, ReadOperation& operation) {
       *this, TreeCursor{cache_, map.layer.get_root(), map.volume_id, TreeCursor::Use::kLookup},
       operation);
   job.dropped_through = map.dropped_through;
+  if (operation.block_count > 0) {
+    map.layer.prefetch_backlogs(operation.block_indexes[0]);
+    job.cursor.prefetch_leaf(operation.block_indexes[0]);
+  }
   for (std::uint32_t index = 0; index < operation.block_count; ++index) {
     KEEL_ASSERT(operation.block_indexes[index] < kStripeBlockCountMax);
     job.versions.push_back(map.layer.find_delta_version(operation.block_indexes[index]));

@@ -1,5 +1,6 @@
 #include "data_plane/store/reference_counts.h"
 
+#include "common/base/prefetch.h"
 #include "data_plane/store/failure.h"
 #include "data_plane/store/map_page.h"
 
@@ -51,18 +52,23 @@ bool ReferenceCounts::drop_shared_reference(Address address) {
 void ReferenceCounts::prefetch_counts(std::span<const MapEntry> entries,
                                       bool includes_mapped_bits) const {
   for (const MapEntry& entry : entries) {
+    const std::size_t index = entry.pointer.address / kRegionBlockCount;
+    if (index < regions_.size()) prefetch_bytes(&regions_[index], sizeof(Region));
+  }
+  for (const MapEntry& entry : entries) {
     const Address address = entry.pointer.address;
     if (address / kRegionBlockCount >= regions_.size()) continue;
     const Region& region = regions_[address / kRegionBlockCount];
     for (std::size_t plane = includes_mapped_bits ? 0 : 1; plane < region.size(); ++plane) {
-      if (region[plane].bits) __builtin_prefetch(&get_word(*region[plane].bits, address));
+      if (region[plane].bits != nullptr)
+        __builtin_prefetch(&get_word(*region[plane].bits, address));
     }
   }
 }
 
 void ReferenceCounts::invert_bit(Address address, unsigned plane) {
   Page& page = regions_[address / kRegionBlockCount][plane];
-  if (!page.bits) page.bits = std::make_unique<Bitmap>();
+  if (page.bits == nullptr) page.bits = arena_.create_object<Bitmap>();
   store::invert_bit(*page.bits, address);
   if (!page.is_dirty()) mark_dirty(page, journal_.get_open_run_index());
 

@@ -3,10 +3,10 @@
 #include <absl/container/inlined_vector.h>
 
 #include <array>
-#include <memory>
 #include <vector>
 
 #include "common/base/buffer_pool.h"
+#include "data_plane/store/arena.h"
 #include "data_plane/store/journal.h"
 
 namespace keel::store {
@@ -26,7 +26,7 @@ class ReferenceCounts {
   struct Page {
     bool is_dirty() const { return first_unsaved_run != kNoRun; }
 
-    std::unique_ptr<Bitmap> bits;  // May be null if all are zero.
+    Bitmap* bits = nullptr;  // May be null if all are zero.
     BlockPointer pointer;
     // `bits` is the page at `pointer` with the inversions of the runs from this one on, to which it
     // holds a reference.
@@ -35,7 +35,8 @@ class ReferenceCounts {
   };
   using Region = absl::InlinedVector<Page, 2>;  // By plane.
 
-  explicit ReferenceCounts(BufferPool& buffer_pool) : buffer_pool_(buffer_pool) {}
+  ReferenceCounts(BufferPool& buffer_pool, Arena& arena)
+      : buffer_pool_(buffer_pool), arena_(arena), regions_(&arena) {}
 
   // Does nothing if the block is mapped.
   void set_mapped(Address address);
@@ -68,12 +69,13 @@ class ReferenceCounts {
 
  private:
   static bool test_bit(const Page& page, Address address) {
-    return page.bits && store::test_bit(*page.bits, address);
+    return page.bits != nullptr && store::test_bit(*page.bits, address);
   }
   void invert_bit(Address address, unsigned plane);
 
   BufferPool& buffer_pool_;
-  std::vector<Region> regions_;
+  Arena& arena_;
+  std::pmr::vector<Region> regions_;
   std::uint64_t page_count_ = 0;
   std::uint64_t dirty_page_count_ = 0;
   Journal journal_;

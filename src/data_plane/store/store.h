@@ -35,7 +35,7 @@ struct StoreOptions {
   // A block is unreadable for good once its reads have failed for this long, while the device has
   // served others. This is the default timeout of Linux for a SCSI or NVMe request.
   Duration read_error_timeout = 30s;
-  // A replica adds no map page for a large trim from its tail, where that trim changes no
+  // A replica adds no map page for a trim from its tail, where that trim changes no
   // block. Such blocks keep their lower sequence.
   bool omits_empty_trims = true;
 };
@@ -206,7 +206,8 @@ class Store : public io::Poller {
   virtual MemberStore& create_member(const MemberRecord& record) = 0;
   // Frees the member's blocks in the background.
   virtual void delete_member(MemberId member_id) = 0;
-  // All members in `operation` must exist, and be replicas. It takes one checkpoint.
+  // All members in `operation` must exist, and be replicas. It takes one checkpoint, after
+  // those that merge their backlogs.
   virtual void import_blocks(ImportOperation& operation) = 0;
 
   // Returns the index that covers all mutations so far, and has the next poll commit them as one

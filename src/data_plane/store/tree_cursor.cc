@@ -4,10 +4,29 @@ namespace keel::store {
 namespace {
 
 constexpr std::size_t kReadAheadCountMax = 16;
+// Bounds the search for them.
+constexpr std::uint64_t kReadAheadParentCountMax = 8;
+
+unsigned get_entry_index(Key key, unsigned page_level) {
+  return key % get_span(page_level) >> get_span_bits(page_level - 1);
+}
 
 Key get_entry_end_key(Key key, unsigned level) { return (key | (get_span(level) - 1)) + 1; }
 
 }  // namespace
+
+void TreeCursor::prefetch_leaf(Key key) {
+  if (key >= get_span(root_.level)) return;
+  std::optional<MapEntry> entry = root_.entry;
+  for (unsigned level = root_.level; entry && entry->has_address(); --level) {
+    if (level == kLeafLevel) {
+      leaf_entry_ = *entry;
+      leaf_first_key_ = key - key % kLeafEntryCount;
+      return cache_->prefetch_page(entry->pointer.address);
+    }
+    entry = cache_->find_entry(entry->pointer.address, get_entry_index(key, level));
+  }
+}
 
 std::optional<Run> TreeCursor::find_run(Key key, Sequence sequence_min) {
   if (key >= get_span(root_.level)) return Run{};
@@ -29,7 +48,7 @@ std::optional<Run> TreeCursor::find_run(Key key, Sequence sequence_min) {
         leaf_entry_ = entry;
         leaf_first_key_ = key - key % kLeafEntryCount;
       }
-      const unsigned index = key % get_span(level) >> get_span_bits(level - 1);
+      const unsigned index = get_entry_index(key, level);
       if (const std::optional<MapEntry> child = cache_->find_entry(entry.pointer.address, index)) {
         entry = *child;
         continue;
@@ -37,7 +56,9 @@ std::optional<Run> TreeCursor::find_run(Key key, Sequence sequence_min) {
     }
     PageCache::Pin page = cache_->load_map_page(entry.pointer, volume_id_);
     if (level == kLeafLevel && key < read_ahead_end_key_) read_ahead(key, sequence_min);
-    if (use_ == Use::kPrefetch) page.request_admission();
+    // The next listing passes through the same interior pages.
+    if (use_ == Use::kPrefetch || (level > kLeafLevel && key < read_ahead_end_key_))
+      page.request_admission();
     page_ = std::move(page);
     page_sequence_ = entry.sequence;
     page_level_ = level;
@@ -55,17 +76,53 @@ std::optional<Run> TreeCursor::find_run(Key key, Sequence sequence_min) {
 void TreeCursor::read_ahead(Key key, Sequence sequence_min) {
   // More leaves would be dropped before they are used.
   std::size_t count = std::min(kReadAheadCountMax, cache_->get_capacity() / 32);
-  for (key += kLeafEntryCount; count > 0 && key < read_ahead_end_key_ && is_in_page(key);
+  const Key end_key = std::min({read_ahead_end_key_, get_span(root_.level),
+                                key + kReadAheadParentCountMax * get_span(kLeafLevel + 1)});
+  PageCache::Pin later_parent;
+  for (key = get_entry_end_key(key, kLeafLevel); count > 0 && key < end_key;
        key += kLeafEntryCount) {
-    const MapEntry& entry = get_page_entry(key);
+    const unsigned index = get_entry_index(key, kLeafLevel + 1);
+    if (index == 0 && !pin_cached_parent(key, sequence_min, later_parent)) return;
+    if (!is_in_page(key) && !later_parent.has_page()) {
+      key = get_entry_end_key(key, kLeafLevel + 1) - kLeafEntryCount;
+      continue;
+    }
+    const MapEntry& entry =
+        (is_in_page(key) ? page_ : later_parent).get<InteriorPage>().entries[index];
     if (!entry.has_address() || entry.sequence < sequence_min) continue;
     --count;
     if (key < read_ahead_key_) continue;
     read_ahead_key_ = get_entry_end_key(key, kLeafLevel);
-    if (cache_->contains(entry.pointer.address)) continue;
-    cache_->load_map_page(entry.pointer, volume_id_);
-    ++read_ahead_count_;
+    start_read_ahead(entry.pointer);
   }
+}
+
+// Pins the parent of the leaf of `key`, unless it has no version from `sequence_min` on. If a page
+// above that leaf is not loaded, starts to load it and returns false.
+bool TreeCursor::pin_cached_parent(Key key, Sequence sequence_min, PageCache::Pin& parent) {
+  parent = {};
+  MapEntry entry = root_.entry;
+  for (unsigned level = root_.level; entry.has_address() && entry.sequence >= sequence_min;
+       --level) {
+    const std::optional<MapEntry> child =
+        cache_->find_entry(entry.pointer.address, get_entry_index(key, level));
+    if (!child) {
+      start_read_ahead(entry.pointer);
+      return false;
+    }
+    if (level == kLeafLevel + 1) {
+      parent = cache_->load_map_page(entry.pointer, volume_id_);
+      break;
+    }
+    entry = *child;
+  }
+  return true;
+}
+
+void TreeCursor::start_read_ahead(BlockPointer pointer) {
+  if (cache_->contains(pointer.address)) return;
+  cache_->load_map_page(pointer, volume_id_);
+  ++read_ahead_count_;
 }
 
 Key TreeCursor::skip_older(Key key, Sequence sequence_min) const {

@@ -25,6 +25,10 @@ class TreeCursor {
   void enable_read_ahead(Key end_key) { read_ahead_end_key_ = end_key; }
   std::uint32_t get_read_ahead_count() const { return read_ahead_count_; }
 
+  // Has a lookup pass the cached interior pages above `key`, and start to load what it needs for
+  // the leaf into the CPU's cache. The caller's next cache miss then overlaps with that one.
+  void prefetch_leaf(Key key);
+
   // Returns the run at `key`, or nothing if a page must load first: then call it again, with the
   // same arguments, once !is_waiting(). Versions below `sequence_min` read as never written, which
   // spares their pages. The keys of a corrupt page read as lost.
@@ -49,6 +53,8 @@ class TreeCursor {
     return page_.has_page() && key - page_first_key_ < get_span(page_level_);
   }
   void read_ahead(Key key, Sequence sequence_min);
+  bool pin_cached_parent(Key key, Sequence sequence_min, PageCache::Pin& parent);
+  void start_read_ahead(BlockPointer pointer);
   const MapEntry& get_page_entry(Key key) const {
     // The entries come first in both kinds of page.
     return page_.get<LeafPage>().entries[(key - page_first_key_) >> get_span_bits(page_level_ - 1)];

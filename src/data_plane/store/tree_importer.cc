@@ -23,27 +23,37 @@ bool has_space(const Allocator& allocator) {
 
 void TreeImporter::enqueue(ImportOperation& operation) {
   KEEL_ASSERT(operation.sources.size() <= ImportOperation::kSourceCountMax);
-  const auto add_to_checkpoint = [&](MemberId member_id) {
-    Member* const member = store_.directory.find_member(member_id);
-    KEEL_ASSERT(member != nullptr && member->get_record().role == MemberRole::kReplica);
-    member->prepare_mutation();
+  const auto is_replica = [&](MemberId member_id) {
+    const Member* const member = store_.directory.find_member(member_id);
+    return member != nullptr && member->get_record().role == MemberRole::kReplica;
   };
-  add_to_checkpoint(operation.member_id);
-  for (const ImportSource& source : operation.sources) add_to_checkpoint(source.member_id);
+  KEEL_ASSERT(is_replica(operation.member_id) &&
+              std::ranges::all_of(operation.sources, is_replica, &ImportSource::member_id));
   operation.next_block = kStripeBlockCountMax;
   queued_operations_.push_back(&operation);
 }
 
-void TreeImporter::start_checkpoint() {
-  running_operations_.swap(queued_operations_);
-  const auto require_tree = [&](MemberId member_id, Sequence layer) {
-    if (const Member* const member = store_.directory.find_member(member_id))
-      member->select_layer(layer).require_complete_tree();
-  };
-  for (const ImportOperation* const operation : running_operations_) {
-    require_tree(operation->member_id, kLiveLayer);
+void TreeImporter::select_operations() {
+  for (ImportOperation* const operation : std::exchange(queued_operations_, {})) {
+    std::vector<std::pair<Member*, Layer*>> layers;
+    const auto add_layer = [&](MemberId member_id, Sequence layer) {
+      if (Member* const member = store_.directory.find_member(member_id))
+        layers.emplace_back(member, &member->select_layer(layer));
+    };
+    add_layer(operation->member_id, kLiveLayer);
     for (const ImportSource& source : operation->sources)
-      require_tree(source.member_id, source.shared_through);
+      add_layer(source.member_id, source.shared_through);
+    const bool must_wait = std::ranges::any_of(
+        layers, [](const auto& entry) { return entry.second->has_long_backlogs(); });
+    for (const auto& [member, layer] : layers) {
+      member->prepare_mutation();
+      if (must_wait) {
+        layer->mark_backlogs_urgent();
+      } else {
+        layer->require_complete_tree();
+      }
+    }
+    (must_wait ? queued_operations_ : running_operations_).push_back(operation);
   }
 }
 

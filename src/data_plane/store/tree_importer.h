@@ -15,9 +15,11 @@ class TreeImporter {
  public:
   TreeImporter(Components& store, TreeMerger& merger) : store_(store), merger_(merger) {}
 
-  // Adds `operation` to the next checkpoint.
+  // Adds `operation` to the next checkpoint that can give its layers complete trees quickly.
   void enqueue(ImportOperation& operation);
-  void start_checkpoint();
+  bool has_queued_operation() const { return !queued_operations_.empty(); }
+  // Must directly precede the start of each checkpoint.
+  void select_operations();
   // Must directly follow TreeMerger::merge_member for `member`.
   Task import_into(Member& member);
   // Call it once the checkpoint is durable.

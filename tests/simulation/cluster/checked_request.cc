@@ -23,8 +23,8 @@ CheckedRequest::CheckedRequest(Context& context, TrackedVolume& volume, LeaseEpo
   record_ = is_mutation()
                 ? volume.history.start_write(lease_epoch, range, operation == Operation::kTrim)
                 : volume.history.start_read(lease_epoch, range);
-  if (operation == Operation::kTrim && length_bytes >= store::kLeafEntryCount * kBlockBytes)
-    volume.large_trims.push_back({.order = record_.order, .range = range});
+  if (operation == Operation::kTrim)
+    volume.trims.push_back({.order = record_.order, .range = range});
   context.trace("{} epoch {}: submit request {}: {} of registers {}..{}, from volume block {}",
                 volume.name, to_integer(lease_epoch), record_.order.request_number,
                 kOperationNames.at(to_integer(operation)), range.first, range.end - 1,

@@ -10,13 +10,13 @@ namespace keel::simulation {
 constexpr std::uint32_t kBlockRegisterCount = RegisterLayout::kBlockRegisterCount;
 constexpr ContentId kGarbage{UINT64_MAX};  // No write has it.
 
-// A replica does not record a large trim of blocks that are already zero. Returns whether
+// A replica does not record a trim of blocks that are already zero. Returns whether
 // `version` may lack such a trim that covers `register_index` and does not precede `order_min`.
 static bool may_omit_trim(const TrackedVolume& volume, std::uint32_t register_index,
                           const BlockCopy& version, RequestOrder order_min = {}) {
   const RegisterRange block = RegisterLayout::get_block_registers(register_index);
   return version.state == BlockState::kZero && !version.is_in_tail &&
-         std::ranges::any_of(volume.large_trims, [&](const HistoryChecker::Operation& trim) {
+         std::ranges::any_of(volume.trims, [&](const HistoryChecker::Operation& trim) {
            return trim.range.contains(block) && trim.order >= order_min;
          });
 }

@@ -26,9 +26,9 @@ struct TrackedVolume {
   const RegisterLayout layout;
   HistoryChecker history;
   bool may_run_out_of_space = false;
-  // The submitted trims of at least a map page's blocks, which a full store may omit. Those of a
+  // The submitted trims, which a replica omits where its blocks are zero. Those of a
   // clone's origin have the lowest order.
-  std::vector<HistoryChecker::Operation> large_trims;
+  std::vector<HistoryChecker::Operation> trims;
   bool has_lost_blocks = false;  // No copy of them is left, so a read may fail.
   std::function<void(const HistoryChecker::Operation& write)> on_acknowledgement;
 };

@@ -60,7 +60,7 @@ StoredRoot read_stored_root(const DiskImage& image) {
   while (root.backlogs.size() < journals.backlog_count) {
     const auto& backlog = root.backlogs.emplace_back(decoder.read<store::StoredBacklog>());
     if (backlog.is_deleted != 0) decoder.read<store::StoredLayer>();
-    decoder.read_array<store::StoredTrim>(backlog.trim_count);
+    decoder.read_array<store::StoredUpdate>(backlog.update_count);
   }
   return root;
 }

@@ -36,7 +36,7 @@ TEST(FullStoreTest, AFullStoreFailsWritesUntilATrimFreesSpace) {
   EXPECT_EQ(client.run(Operation::kWrite, 0, kChunkBytes, 2).code, StatusCode::kOk);
 }
 
-// Each trim needs map pages and frees nothing. Returns how many fail.
+// No trim frees a block. Returns how many fail.
 unsigned trim_unwritten_space(TestCluster& cluster, TestClient& client,
                               std::uint64_t length_bytes) {
   client.requests.clear();
@@ -53,12 +53,39 @@ unsigned trim_unwritten_space(TestCluster& cluster, TestClient& client,
   return count_results(StatusCode::kNoSpace);
 }
 
+// Writes two blocks in each 4 MiB from 32 MiB on, and takes a snapshot.
+void share_scattered_leaves(TestCluster& cluster, TestClient& client) {
+  for (std::uint64_t offset = 32 * kMiB; offset < 992 * kMiB; offset += 4 * kMiB)
+    ASSERT_EQ(client.run(Operation::kWrite, offset, 2 * kBlockBytes, 1).code, StatusCode::kOk);
+  wire::Lease lease = TestCluster::make_lease(1);
+  lease.stripes.front().last_snapshot_id = SnapshotId{1};
+  lease.stripes.front().is_snapshot_pending = true;
+  client.get_volume().update_grants(lease.stripes);
+  cluster.loop.run_for(1s);
+}
+
+TEST(FullStoreTest, SmallTrimsOfUnwrittenSpaceUseNone) {
+  TestCluster cluster;
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  ASSERT_EQ(client.run(Operation::kWrite, 1000 * kMiB, kBlockBytes, 1).code, StatusCode::kOk);
+  const auto count_free_blocks = [&] {
+    cluster.loop.run_for(5s);
+    return cluster.get_node(0).store->get_usage().free_block_count;
+  };
+  const std::uint64_t free_block_count = count_free_blocks();
+  EXPECT_EQ(trim_unwritten_space(cluster, client, kBlockBytes), 0);
+  EXPECT_EQ(count_free_blocks(), free_block_count);
+}
+
+// Each trim copies a leaf of the snapshot.
 TEST(FullStoreTest, ScatteredTrimsFailWithoutAFailoverAndLeaveRoomForALargeOne) {
   TestCluster cluster{16 << 20};
   TestClient client{cluster, TestCluster::make_lease(1)};
+  share_scattered_leaves(cluster, client);
   const std::uint64_t end_offset = fill_store(client);
-  std::uint64_t offset = 32 * kMiB;
-  while (client.run(Operation::kTrim, offset, kBlockBytes).code == StatusCode::kOk) offset += kMiB;
+  for (std::uint64_t offset = 32 * kMiB; offset < 992 * kMiB; offset += 4 * kMiB) {
+    if (client.run(Operation::kTrim, offset, kBlockBytes).code != StatusCode::kOk) break;
+  }
   EXPECT_EQ(client.requests.back().code, StatusCode::kNoSpace);
   EXPECT_EQ(trim_unwritten_space(cluster, client, kBlockBytes), 120);
   EXPECT_TRUE(is_filled(client.run(Operation::kRead, 0, kChunkBytes).bytes, 1));
@@ -141,14 +168,8 @@ TEST(FullStoreTest, LargeTrimsOnAFullWitnessReachTheStaleReplica) {
 // Each trim ends in a leaf of the snapshot, and frees no block.
 TEST(FullStoreTest, LargeTrimsOfASnapshotsBlocksSucceed) {
   TestCluster cluster{16 << 20};
-  wire::Lease lease = TestCluster::make_lease(1);
-  TestClient client{cluster, lease};
-  for (std::uint64_t offset = 32 * kMiB; offset < 992 * kMiB; offset += 4 * kMiB)
-    ASSERT_EQ(client.run(Operation::kWrite, offset, 2 * kBlockBytes, 1).code, StatusCode::kOk);
-  lease.stripes.front().last_snapshot_id = SnapshotId{1};
-  lease.stripes.front().is_snapshot_pending = true;
-  client.get_volume().update_grants(lease.stripes);
-  cluster.loop.run_for(1s);
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  share_scattered_leaves(cluster, client);
   fill_store(client);
   ASSERT_EQ(cluster.get_node(0).store->list_members().front()->get_snapshot_count(), 1);
   const unsigned failed_count = trim_unwritten_space(cluster, client, 4 * kMiB);

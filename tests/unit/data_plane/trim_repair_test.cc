@@ -14,8 +14,11 @@ constexpr std::uint64_t kRecoveryIops = 1000;
 TEST(TrimRepairTest, EachTrimCountsAsABlockOfTheRecoveryBudget) {
   TestCluster cluster;
   TestClient client{cluster, TestCluster::make_lease(1)};
-  for (std::uint64_t index = 0; index < kTrimCount; ++index)
+  for (std::uint64_t index = 0; index < kTrimCount; ++index) {
+    // A replica stores trims only in a leaf that has had data.
+    if (index % 16 == 0) client.run(Operation::kWrite, index * kChunkBytes, kBlockBytes, 1);
     client.run(Operation::kTrim, index * kChunkBytes, kBlockBytes);
+  }
   cluster.loop.run_for(40s);
   cluster.kill_node(0);
   for (const std::uint64_t page : simulation::list_map_pages(cluster.images[0]))

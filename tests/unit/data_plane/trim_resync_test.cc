@@ -15,7 +15,9 @@ constexpr std::uint64_t kRecoveryIops = 1000;
 class TrimResyncTest : public testing::Test {
  protected:
   TrimResyncTest() {
-    client_.run(Operation::kWrite, kLastOffsetBytes, kBlockBytes, 1);
+    // A replica stores trims only in a leaf that has had data.
+    for (std::uint64_t offset = 3 * kStrideBytes; offset <= kLastOffsetBytes; offset += 1 << 20)
+      client_.run(Operation::kWrite, offset, kBlockBytes, 1);
     cluster_.kill_node(kTargetIndex);
     for (std::uint64_t index = 0; index < kTrimCount; ++index)
       client_.run(Operation::kTrim, index * kStrideBytes, kBlockBytes);

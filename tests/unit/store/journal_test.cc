@@ -46,6 +46,14 @@ class JournalScenario {
       write_block(member_id,
                   random.draw_below(leaf_count) * kLeafEntryCount + random.draw_below(16));
   }
+  void repair_random_blocks(std::uint64_t member_id, Sequence layer, unsigned count) {
+    const Blocks& blocks = layers.at({member_id, layer});
+    for (; count > 0 && !blocks.empty(); --count) {
+      const auto [block, version] = *std::next(blocks.begin(), random.draw_below(blocks.size()));
+      ASSERT_TRUE(driver.get_member(member_id).repair(
+          driver.make_write(make_data_extent(to_integer(version), block)), layer));
+    }
+  }
   void trim_blocks(std::uint64_t member_id, std::uint64_t first_block, std::uint64_t count) {
     ASSERT_TRUE(
         driver.get_member(member_id).merge({make_trim_extent(++sequence, first_block, count)}));
@@ -252,32 +260,101 @@ TEST(StoreJournalTest, SmallMemberOfALargeStoreKeepsFewReplacedBlocks) {
   }
 }
 
-TEST(StoreJournalTest, RepairAndImportDoNotWaitForTheRoundRobinMerge) {
-  for (const bool is_repair : {false, true}) {
-    JournalScenario scenario;
-    StoreDriver& driver = scenario.driver;
-    scenario.write_random_blocks(1, 2000);
-    const Sequence origin = scenario.add_snapshot(1);
-    driver.run_checkpoint();
-    ASSERT_TRUE(has_waiting_fork(scenario.read_root()));
-    Tracked<ImportOperation> import;
-    if (is_repair) {
-      const auto [block, version] = *scenario.layers.begin()->second.rbegin();
-      ASSERT_TRUE(driver.get_member(1).repair(
-          driver.make_write(make_data_extent(to_integer(version), block)), kLiveLayer));
-      driver.run_checkpoint();
-    } else {
-      import.member_id = driver.create_member(2).get_record().member_id;
-      import.sources = {{ MemberId{1}, origin, origin }};
-      driver.get_store().import_blocks(import);
-      driver.run_until([&] { return import.is_complete; });
-      scenario.layers[{2, kLiveLayer}] = scenario.layers[{1, origin}];
-    }
-    scenario.crash();
-    EXPECT_FALSE(has_waiting_fork(scenario.read_root()));
-    scenario.expect_layers();
-    scenario.expect_no_leak();
+// Its snapshot has a backlog that takes several checkpoints to merge.
+class WaitingForkTest : public testing::Test {
+ protected:
+  WaitingForkTest() {
+    scenario_.write_random_blocks(1, 4000);
+    origin_ = scenario_.add_snapshot(1);
+    driver_.run_checkpoint();
+    EXPECT_TRUE(has_waiting_fork(scenario_.read_root()));
   }
+
+  // Runs until `is_done`. Expects that this takes a few checkpoints, none of which writes half of
+  // the leaves. The round-robin merge alone would take hundreds.
+  void expect_merge_in_steps(const std::function<bool()>& is_done) {
+    const auto count_written_blocks = [&] {
+      return driver_.get_device().get_statistics().written_block_count;
+    };
+    unsigned checkpoint_count = 0;
+    for (; !is_done() && checkpoint_count < 100; ++checkpoint_count) {
+      const std::uint64_t block_count = count_written_blocks();
+      const std::uint64_t update_count = scenario_.read_root().superblock.update_count;
+      driver_.run_until([&] {
+        return is_done() || scenario_.read_root().superblock.update_count > update_count;
+      });
+      EXPECT_LT(count_written_blocks() - block_count, scenario_.leaf_count / 2);
+    }
+    EXPECT_GT(checkpoint_count, 2);
+    EXPECT_LT(checkpoint_count, 60);
+  }
+  void expect_tree_in_steps() {
+    expect_merge_in_steps([&] { return !has_waiting_fork(scenario_.read_root()); });
+  }
+
+  JournalScenario scenario_{1, 800};
+  StoreDriver& driver_ = scenario_.driver;
+  Sequence origin_{};
+};
+
+TEST_F(WaitingForkTest, RepairOfAWaitingForkIsDeferredAndSurvivesACrash) {
+  constexpr std::uint64_t kContentSeed = 99'999;
+  const auto [block, version] =
+      *std::ranges::find_if(scenario_.layers.begin()->second,
+                            [](auto entry) { return to_integer(entry.second) % 7 != 0; });
+  const auto expect_repair = [&, block = block] {
+    EXPECT_EQ(driver_.read_block(driver_.get_member(1), block).checksum,
+              get_content_checksum(kContentSeed, block));
+  };
+  ASSERT_TRUE(driver_.get_member(1).repair(
+      driver_.make_write(make_data_extent(to_integer(version), block), kContentSeed), kLiveLayer));
+  driver_.run_checkpoint();
+  expect_repair();
+  scenario_.crash();
+  ASSERT_TRUE(has_waiting_fork(scenario_.read_root()));
+  expect_repair();
+  expect_tree_in_steps();
+  scenario_.crash();
+  expect_repair();
+  scenario_.expect_layers();
+  scenario_.expect_no_leak();
+}
+
+TEST_F(WaitingForkTest, ManyRepairsHaveTheBaseMergedAtOnce) {
+  for (const auto& [block, version] : scenario_.layers.begin()->second) {
+    if (block >= 8 * kLeafEntryCount) break;
+    ASSERT_TRUE(driver_.get_member(1).repair(
+        driver_.make_write(make_data_extent(to_integer(version), block)), kLiveLayer));
+  }
+  driver_.run_checkpoint();
+  scenario_.crash();
+  EXPECT_FALSE(has_waiting_fork(scenario_.read_root()));
+  scenario_.expect_layers();
+  scenario_.expect_no_leak();
+}
+
+TEST_F(WaitingForkTest, ImportWaitsForAMergeInSteps) {
+  Tracked<ImportOperation> import;
+  import.member_id = driver_.create_member(2).get_record().member_id;
+  import.sources.push_back({MemberId{1}, origin_, origin_});
+  driver_.get_store().import_blocks(import);
+  expect_merge_in_steps([&] { return import.is_complete; });
+  scenario_.layers[{2, kLiveLayer}] = scenario_.layers[{1, origin_}];
+  scenario_.crash();
+  scenario_.expect_layers();
+  scenario_.expect_no_leak();
+}
+
+TEST_F(WaitingForkTest, BurstOfSnapshotsIsMergedInSteps) {
+  for (int count = 0; count < 12; ++count) {
+    scenario_.write_random_blocks(1, 1);
+    scenario_.add_snapshot(1);
+  }
+  driver_.commit();
+  expect_tree_in_steps();
+  scenario_.crash();
+  scenario_.expect_layers();
+  scenario_.expect_no_leak();
 }
 
 TEST(StoreJournalTest, RandomSnapshotsClonesAndTrimsSurviveCrashes) {
@@ -297,6 +374,8 @@ TEST(StoreJournalTest, RandomSnapshotsClonesAndTrimsSurviveCrashes) {
       if (choice == 3)
         scenario.trim_blocks(member_id, random.draw_below(100'000),
                              random.draw_from({1, 300, 9000}));
+      if (choice == 4)
+        scenario.repair_random_blocks(member_id, layer, random.draw_from({1, 5, 30}));
       if (choice == 5) scenario.delete_snapshots(member_id);
       scenario.write_random_blocks(member_id, random.draw_from({0, 10, 200}));
       if (choice == 6 &&

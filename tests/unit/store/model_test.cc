@@ -71,7 +71,7 @@ StoreOptions draw_options(Random& random, bool omits_empty_trims, std::uint64_t 
 
 class ModelRun {
  public:
-  // The reference cannot predict which large trims a checkpoint omits, so only a run without
+  // The reference cannot predict which trims a checkpoint omits, so only a run without
   // `omits_empty_trims` compares the sequences of their blocks exactly.
   ModelRun(std::uint64_t seed, bool omits_empty_trims, std::uint64_t journal_threshold)
       : omits_empty_trims_(omits_empty_trims),

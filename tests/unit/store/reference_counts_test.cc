@@ -7,7 +7,8 @@ namespace {
 
 TEST(ReferenceCountsTest, CountsEachBlockUpToAMaximumThatStays) {
   BufferPool buffer_pool;
-  ReferenceCounts counts(buffer_pool);
+  Arena arena;
+  ReferenceCounts counts(buffer_pool, arena);
   constexpr Address kAddress = kRegionBlockCount + 70;
   for (const Address address : {kAddress, kAddress + 1}) counts.set_mapped(address);
   for (unsigned count = 0; count < UINT16_MAX - 1; ++count) counts.add_shared_reference(kAddress);

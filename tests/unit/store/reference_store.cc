@@ -102,8 +102,7 @@ void ReferenceMember::merge(const ReferenceWrite& write, bool is_repair, Sequenc
 bool ReferenceMember::may_omit_trim(Sequence layer, std::uint64_t block_index) const {
   const Extent& extent =
       std::prev(layers_.at(select_layer(layer)).upper_bound(block_index))->second.extent;
-  return role_ == MemberRole::kReplica && extent.kind == ExtentKind::kTrim &&
-         extent.block_count >= kLeafEntryCount;
+  return role_ == MemberRole::kReplica && extent.kind == ExtentKind::kTrim;
 }
 
 unsigned ReferenceMember::adopt_omitted_trims(Sequence layer,
