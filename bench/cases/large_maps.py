@@ -1,12 +1,15 @@
-"""Gives a scenario the maps of large volumes, and measures the map misses of its phases.
+"""Runs a scenario on aged stores, and measures the map misses of its phases.
 
 docs/reference/bench.md says what that does and does not model.
 """
 
+import argparse
 import contextlib
 import dataclasses
+import json
 import os
 import re
+import subprocess
 import threading
 import time
 import tomllib
@@ -14,11 +17,11 @@ import urllib.request
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from harness import Json
+import harness
+from harness import CpuPlan, Json
 
-# The store's defaults. It would limit them to what a device of the tmpfs's size can need.
-CACHE_BYTES_PER_LEAF = 880
-CACHE_MIB_MIN = 256
+VOLUME_SET_OPTION = "--volume-set=aged"
+WARM_UP_SECONDS_PER_TIB = 2
 SAMPLE_INTERVAL_SECONDS = 0.5
 
 
@@ -27,6 +30,7 @@ class Sample:
     boot_seconds: float
     read_count: float
     miss_count: float
+    used_bytes: float
 
 
 def enlarge_scenario(path: Path, data_gib: int) -> Json:
@@ -34,18 +38,43 @@ def enlarge_scenario(path: Path, data_gib: int) -> Json:
     scenario = tomllib.loads(path.read_text(encoding="utf-8-sig"))
     groups = [group for group in scenario["group"] if not group.get("sequential")]
     for group in groups:
-        size_mib = data_gib * 1024 // len(groups) // group.get("count", 1)
-        group |= {"sparse": True, "size": f"{size_mib}MiB"}
+        stripe_count = group["stripes"]
+        stripe_mib = data_gib * 1024 // len(groups) // group.get("count", 1) // stripe_count
+        group |= {"aged": True, "size": f"{stripe_mib * stripe_count}MiB"}
         group.pop("size_max", None)
-        if "large_request_size" not in group:  # No request goes to the working set.
-            group["working_set"] = "64KiB"
+        if "large_request_size" not in group:  # Only the prefill writes it, once to each stripe.
+            group["working_set"] = f"{64 * stripe_count}KiB"
+    # The map caches start empty.
+    scenario["phase"].insert(0, {
+        "name": "warm-up", "groups": [group["name"] for group in groups], "read_share": 1,
+        "duration": f"{1 + WARM_UP_SECONDS_PER_TIB * data_gib // 1024}s", "wait_healthy": "300s"})
     return scenario
 
 
-def compute_cache_mib(data_gib: int, shard_count: int) -> int:
-    """Returns the default map cache of a shard that has its share of two copies of the data."""
-    leaf_count = 2 * data_gib * 1024 // shard_count
-    return max(CACHE_MIB_MIN, leaf_count * CACHE_BYTES_PER_LEAF >> 20)
+def age_stores(arguments: argparse.Namespace, directory: Path, cpu_plan: CpuPlan,
+               scenario: Json) -> None:
+    """Creates the scenario's volumes, and restarts the nodes on stores in which those are full.
+
+    The cluster must run `keel_aged`: see bench/store/aged_cluster.cc.
+    """
+    path = directory / "setup.toml"
+    path.write_text(harness.format_toml(scenario | {"phase": [
+        {"name": "setup", "groups": [], "warm_up": "0", "duration": "1ms"}]}))
+    harness.run_bench(argparse.Namespace(**vars(arguments) | {"json": True}), directory, cpu_plan,
+                      path, [VOLUME_SET_OPTION])
+    volumes = json.loads(subprocess.check_output(
+        [arguments.keel, "volume", "list", "--json"],
+        env=os.environ | {"KEEL_CONFIG": str(directory / "client.toml")}))
+    lines = "".join(f"{volume['volume_id']} {volume['size_bytes']} {volume['stripe_count']}\n"
+                    for volume in volumes)
+    config_paths = sorted(directory.glob("node-*/config.toml"))
+    for config_path in config_paths:
+        for shard in tomllib.loads(config_path.read_text())["shard"]:
+            (config_path.parent / f"{shard['path']}.aged").write_text(lines)
+    for action in ("kill", "start"):
+        for config_path in config_paths:
+            subprocess.run([arguments.keel, "dev", action, config_path.parent.name,
+                            "--directory", directory], stdout=subprocess.DEVNULL, check=True)
 
 
 def fetch_sample(url: str) -> Sample | None:
@@ -60,7 +89,8 @@ def fetch_sample(url: str) -> Sample | None:
     if "map_misses_total" not in values:
         return None
     return Sample(time.clock_gettime(time.CLOCK_BOOTTIME) - float(values["report_age_seconds"]),
-                  float(values["reads_total"]), float(values["map_misses_total"]))
+                  float(values["reads_total"]), float(values["map_misses_total"]),
+                  float(values["used_bytes"]))
 
 
 @contextlib.contextmanager

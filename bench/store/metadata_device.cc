@@ -23,7 +23,7 @@ MetadataImage::MetadataImage(std::vector<AgedMember> members, std::uint64_t bloc
     : block_count_(block_count),
       aged_store_(std::move(members), block_count, get_data_checksum()),
       is_written_(block_count) {
-  aged_store_.write_metadata(StoreId{77},
+  aged_store_.write_metadata(StoreId{77}, {},
                              [this](Address address, Bytes block) { write_block(address, block); });
 }
 

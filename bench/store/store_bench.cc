@@ -187,6 +187,15 @@ class Benchmark {
                  divide(16 * result.counters.write_request_count, result.request_count), "32");
   }
 
+  void measure_lone_reads(std::string_view name) {
+    std::vector<Duration> latencies(20'000);
+    for (Duration& latency : latencies)
+      latency = runner_.run_load({.request_count = 1}).elapsed_time;
+    const auto p99 = latencies.end() - std::ssize(latencies) / 100;
+    std::ranges::nth_element(latencies, p99);
+    print_figure(name, 1e6 * to_seconds(*p99));
+  }
+
   void measure_snapshots() {
     for (std::uint64_t index = 0; index < arguments_.member_count; ++index) {
       runner_.get_member(index).advance_to_snapshot(
@@ -202,14 +211,16 @@ class Benchmark {
     print_figure("  After 4 writes for each MiB", get_blocks_per_write(lone), "2.4");
     print_figure("  Its CPU time, us", get_cpu_microseconds(lone));
     measure_restart(", with snapshots");
+    measure_lone_reads("p99 of lone reads, us");
+    for (std::uint64_t index = 0; index < arguments_.member_count; ++index)
+      runner_.get_member(index).set_retention({.last_snapshot_id = SnapshotId{1}});
+    measure_lone_reads("  While all snapshots are deleted");
     const Measurement result = runner_.measure([&] {
       const std::uint64_t free_count = runner_.get_store().get_usage().free_block_count;
-      for (std::uint64_t index = 0; index < arguments_.member_count; ++index)
-        runner_.get_member(index).set_retention({.last_snapshot_id = SnapshotId{1}});
       runner_.run_until_idle();
       return runner_.get_store().get_usage().free_block_count - free_count;
     });
-    print_figure("Deleting all snapshots and merging all updates, busy s",
+    print_figure("The rest of that, and merging all updates, busy s",
                  to_seconds(result.elapsed_time));
     print_figure("  Blocks that this frees a second", get_rate(result));
   }

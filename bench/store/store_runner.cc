@@ -42,7 +42,7 @@ struct StoreRunner::Read : store::ReadOperation {
 StoreRunner::StoreRunner(std::uint64_t member_count, std::uint64_t member_leaf_count,
                          std::uint64_t device_block_count, const store::StoreOptions& options)
     : member_block_count_(member_leaf_count * store::kLeafEntryCount),
-      sequences_(member_count, member_block_count_ / kChunkBlockCount),
+      sequences_(member_count, member_block_count_ / kChunkBlockCount + 1),
       options_(options),
       image_(list_members(member_count, member_leaf_count), device_block_count) {
   open();

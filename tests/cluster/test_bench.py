@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -52,6 +53,13 @@ working_set = "64KiB"
 sparse = true
 read_share = 1
 depth = 4
+"""
+
+AGED_VOLUME = """
+[[group]]
+name = "aged"
+stripes = 4
+rate_iops = 1000
 """
 
 SHORT_PHASE = """
@@ -155,6 +163,19 @@ def test_scenario_with_faults_reads_correct_data(start_cluster, write_scenario, 
     assert recovered["worst_read_pool"]["p99_budget_us"] == 2000
     assert recovered["worst_read_pool"]["baseline_ratio"] > 0
     assert cluster.query_json("volume", "list") == []
+
+
+def test_main_job_runs_on_aged_stores(write_scenario):
+    scenario = write_scenario(AGED_VOLUME, SHORT_PHASE)
+    cpu_list = ",".join(map(str, sorted(os.sched_getaffinity(0))[:4]))  # Too few for spinning.
+    result = subprocess.run(
+        [Path(__file__).parents[2] / "bench/main-job", "--keel", KEEL_BINARY,
+         "--scenario", scenario, "--json", "--data-gib=32", f"--cpus={cpu_list}"],
+        stdout=subprocess.PIPE, check=True, timeout=TIMEOUT_SECONDS)
+    figures = json.loads(result.stdout)
+    assert figures["report"]["error_count"] == 0
+    assert figures["report"]["checked_block_count"] > 100
+    assert sum(figures["report"]["shard_used_gib"]) >= 2 * 32
 
 
 def test_sparse_volume_is_verified_and_misses_the_map_cache(

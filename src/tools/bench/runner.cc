@@ -176,7 +176,8 @@ void Runner::sweep_working_set(Operation operation) {
   const auto is_sparse = [](const Group& group) { return group.sparse_range.extent_count > 0; };
   if (absl::c_none_of(scenario_.groups, is_sparse)) return;
   sweep_volumes([&](const Group& group) -> std::optional<Workload> {
-    if (!is_sparse(group)) return std::nullopt;
+    if (!is_sparse(group) || (group.sparse_range.is_aged && operation == Operation::kWrite))
+      return std::nullopt;
     return create_sparse_sweep_workload(group, operation);
   });
 }

@@ -136,4 +136,20 @@ std::optional<std::string> BlockVerifier::check_read(std::uint64_t block_index,
   return std::nullopt;
 }
 
+std::optional<BlockSeed> compress_block(Bytes block) {
+  const auto& contents = *reinterpret_cast<const Block*>(block.data());
+  if (contents.pattern_mask != compute_pattern_mask(contents) ||
+      !is_pattern_intact(contents, kPatternWordCount))
+    return std::nullopt;
+  return BlockSeed{contents.volume_tag, contents.block_index, contents.version};
+}
+
+void expand_block(const BlockSeed& seed, MutableBytes block) {
+  auto& contents = *reinterpret_cast<Block*>(block.data());
+  contents.volume_tag = seed[0];
+  contents.block_index = seed[1];
+  contents.version = seed[2];
+  fill_pattern(contents, kPatternWordCount);
+}
+
 }  // namespace keel::bench

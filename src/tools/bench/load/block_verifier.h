@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -67,5 +68,12 @@ class BlockVerifier {
   Version trim_version_ = 0;  // The version of a zero block.
   std::vector<BlockState> blocks_;
 };
+
+// The part of a block of kBlockBytes from which BlockVerifier derives the rest.
+using BlockSeed = std::array<std::uint64_t, 3>;
+
+// Returns nothing unless a BlockVerifier may have written all of `block`.
+std::optional<BlockSeed> compress_block(Bytes block);
+void expand_block(const BlockSeed& seed, MutableBytes block);
 
 }  // namespace keel::bench

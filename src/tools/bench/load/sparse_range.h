@@ -16,6 +16,7 @@ struct SparseRange {
   std::uint64_t extent_count = 0;  // A multiple of stripe_count.
   std::uint32_t extent_block_count = 0;
   std::uint32_t stripe_count = 1;
+  bool is_aged = false;  // The extents have data that reads as zeros, and need no prefill.
 
   std::uint64_t get_block_count() const { return extent_count * extent_block_count; }
   std::uint64_t get_end_bytes() const { return offset_bytes + extent_count * kLeafBytes; }

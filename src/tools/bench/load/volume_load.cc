@@ -171,8 +171,13 @@ VolumeLoad::Slot& VolumeLoad::take_pending_slot(TimePoint now) {
 
 void VolumeLoad::accept_arrival(TimePoint now) {
   Slot& slot = take_pending_slot(now);
+  const SparseRange& range = workload_.sparse_range;
+  const std::uint64_t first_swept_block =
+      workload_.request_block_count <= range.extent_block_count
+          ? verifier_.get_block_count() - range.get_block_count()
+          : 0;
   while (workload_.skips_unwritten && arrival_count_ + 1 < workload_.request_count_max &&
-         !verifier_.has_written(arrival_count_ * workload_.request_block_count,
+         !verifier_.has_written(first_swept_block + arrival_count_ * workload_.request_block_count,
                                 workload_.request_block_count)) {
     ++arrival_count_;
   }

@@ -205,8 +205,11 @@ void read_hot_spot(const Table& table, Group& group) {
 }
 
 void read_sparse_range(const Table& table, Group& group) {
-  if (!table.get_boolean("sparse", false)) return;
-  const std::uint64_t extent_bytes = group.request_bytes * group.size_mix.get_small_maximum();
+  const bool is_aged = table.get_boolean("aged", false);
+  if (!table.get_boolean("sparse", is_aged)) return;
+  // With fewer blocks, so many would have recent updates that reads would rarely need a leaf.
+  const std::uint64_t extent_bytes = std::max<std::uint64_t>(
+      group.request_bytes * group.size_mix.get_small_maximum(), is_aged ? kChunkBytes / 2 : 0);
   if (!group.stripe_count || group.request_bytes < kBlockBytes || extent_bytes >= kChunkBytes ||
       !group.is_prefilled || group.hot_spot.share > 0) {
     table.reject_value("sparse",
@@ -223,7 +226,8 @@ void read_sparse_range(const Table& table, Group& group) {
       .offset_bytes = offset_bytes,
       .extent_count = (group.size_bytes - offset_bytes) / row_bytes * *group.stripe_count,
       .extent_block_count = static_cast<std::uint32_t>(extent_bytes / kBlockBytes),
-      .stripe_count = *group.stripe_count};
+      .stripe_count = *group.stripe_count,
+      .is_aged = is_aged};
   if (group.get_data_bytes() / kBlockBytes * group.volume_count > kGroupBlockCountMax) {
     table.reject_value("sparse", "gives the group more data than " +
                                      config::format_size(kGroupBlockCountMax * kBlockBytes));

@@ -163,7 +163,8 @@ Workload create_sparse_sweep_workload(const Group& group, Operation operation) {
           .request_block_count = group.sparse_range.extent_block_count,
           .read_share = operation == Operation::kRead ? 1.0 : 0.0,
           .sparse_range = group.sparse_range,
-          .request_count_max = group.sparse_range.extent_count};
+          .request_count_max = group.sparse_range.extent_count,
+          .skips_unwritten = operation == Operation::kRead && group.sparse_range.is_aged};
 }
 
 Workload create_overwrite_workload(const Group& group, const ZipfDistribution& offsets) {
