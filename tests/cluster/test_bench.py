@@ -59,7 +59,12 @@ AGED_VOLUME = """
 [[group]]
 name = "aged"
 stripes = 4
-rate_iops = 1000
+rate_iops = 200
+
+[[group]]
+name = "runaway"
+role = "aggressor"
+stripes = 4
 """
 
 SHORT_PHASE = """

@@ -79,12 +79,14 @@ void TreeCursor::read_ahead(Key key, Sequence sequence_min) {
   const Key end_key = std::min({read_ahead_end_key_, get_span(root_.level),
                                 key + kReadAheadParentCountMax * get_span(kLeafLevel + 1)});
   PageCache::Pin later_parent;
+  bool lacks_parent = false;
   for (key = get_entry_end_key(key, kLeafLevel); count > 0 && key < end_key;
        key += kLeafEntryCount) {
     const unsigned index = get_entry_index(key, kLeafLevel + 1);
-    if (index == 0 && !pin_cached_parent(key, sequence_min, later_parent)) return;
-    if (!is_in_page(key) && !later_parent.has_page()) {
+    if (index == 0 && !pin_cached_parent(key, sequence_min, later_parent)) lacks_parent = true;
+    if (!is_in_page(key) && (lacks_parent || !later_parent.has_page())) {
       key = get_entry_end_key(key, kLeafLevel + 1) - kLeafEntryCount;
+      count -= std::min<std::size_t>(count, lacks_parent ? kReadAheadCountMax / 4 : 0);
       continue;
     }
     const MapEntry& entry =
@@ -93,7 +95,9 @@ void TreeCursor::read_ahead(Key key, Sequence sequence_min) {
     --count;
     if (key < read_ahead_key_) continue;
     read_ahead_key_ = get_entry_end_key(key, kLeafLevel);
-    start_read_ahead(entry.pointer);
+    if (cache_->contains(entry.pointer.address)) continue;
+    cache_->load_map_page(entry.pointer, volume_id_);
+    ++read_ahead_count_;
   }
 }
 
@@ -102,27 +106,23 @@ void TreeCursor::read_ahead(Key key, Sequence sequence_min) {
 bool TreeCursor::pin_cached_parent(Key key, Sequence sequence_min, PageCache::Pin& parent) {
   parent = {};
   MapEntry entry = root_.entry;
-  for (unsigned level = root_.level; entry.has_address() && entry.sequence >= sequence_min;
-       --level) {
-    const std::optional<MapEntry> child =
-        cache_->find_entry(entry.pointer.address, get_entry_index(key, level));
-    if (!child) {
-      start_read_ahead(entry.pointer);
-      return false;
-    }
+  unsigned level = root_.level;
+  for (; entry.has_address() && entry.sequence >= sequence_min; --level) {
+    const auto child = cache_->find_entry(entry.pointer.address, get_entry_index(key, level));
+    if (!child) break;
     if (level == kLeafLevel + 1) {
       parent = cache_->load_map_page(entry.pointer, volume_id_);
-      break;
+      return true;
     }
     entry = *child;
   }
-  return true;
-}
-
-void TreeCursor::start_read_ahead(BlockPointer pointer) {
-  if (cache_->contains(pointer.address)) return;
-  cache_->load_map_page(pointer, volume_id_);
-  ++read_ahead_count_;
+  if (!entry.has_address() || entry.sequence < sequence_min) return true;
+  if (key >= read_ahead_parent_key_ && !cache_->contains(entry.pointer.address)) {
+    read_ahead_parent_key_ = get_entry_end_key(key, level);
+    cache_->load_map_page(entry.pointer, volume_id_).request_admission();
+    ++read_ahead_count_;
+  }
+  return false;
 }
 
 Key TreeCursor::skip_older(Key key, Sequence sequence_min) const {

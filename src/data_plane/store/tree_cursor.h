@@ -54,7 +54,6 @@ class TreeCursor {
   }
   void read_ahead(Key key, Sequence sequence_min);
   bool pin_cached_parent(Key key, Sequence sequence_min, PageCache::Pin& parent);
-  void start_read_ahead(BlockPointer pointer);
   const MapEntry& get_page_entry(Key key) const {
     // The entries come first in both kinds of page.
     return page_.get<LeafPage>().entries[(key - page_first_key_) >> get_span_bits(page_level_ - 1)];
@@ -72,7 +71,8 @@ class TreeCursor {
   // The last leaf that a lookup passed through.
   MapEntry leaf_entry_;
   Key leaf_first_key_ = kKeyEnd;
-  Key read_ahead_key_ = 0;  // The leaves below it have been requested.
+  Key read_ahead_key_ = 0;         // The leaves below it have been requested.
+  Key read_ahead_parent_key_ = 0;  // The same for the interior pages.
   Key read_ahead_end_key_ = 0;
   std::uint32_t read_ahead_count_ = 0;
 };

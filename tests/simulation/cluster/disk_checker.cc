@@ -17,7 +17,9 @@ static bool may_omit_trim(const TrackedVolume& volume, std::uint32_t register_in
   const RegisterRange block = RegisterLayout::get_block_registers(register_index);
   return version.state == BlockState::kZero && !version.is_in_tail &&
          std::ranges::any_of(volume.trims, [&](const HistoryChecker::Operation& trim) {
-           return trim.range.contains(block) && trim.order >= order_min;
+           // The trim of a part of a block becomes a whole one if the rest is zero.
+           return trim.range.first < block.end && block.first < trim.range.end &&
+                  trim.order >= order_min;
          });
 }
 

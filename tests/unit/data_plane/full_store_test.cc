@@ -68,6 +68,7 @@ TEST(FullStoreTest, SmallTrimsOfUnwrittenSpaceUseNone) {
   TestCluster cluster;
   TestClient client{cluster, TestCluster::make_lease(1)};
   ASSERT_EQ(client.run(Operation::kWrite, 1000 * kMiB, kBlockBytes, 1).code, StatusCode::kOk);
+  ASSERT_EQ(client.run(Operation::kTrim, 0, kMiB).code, StatusCode::kOk);  // It settles the write.
   const auto count_free_blocks = [&] {
     cluster.loop.run_for(5s);
     return cluster.get_node(0).store->get_usage().free_block_count;
