@@ -65,6 +65,7 @@ rate_iops = 200
 name = "runaway"
 role = "aggressor"
 stripes = 4
+depth = 4
 """
 
 SHORT_PHASE = """

@@ -350,6 +350,9 @@ def test_snapshots_between_scattered_trims_stay_within_their_booking(start_clust
         node, = [node for node in cluster.query_json("node", "list") if node["name"] == replica]
         return node["stores"][0]
 
+    # A replica stores trims only in a leaf that has had data.
+    for offset in range(0, 512 * MIB, MIB):
+        handle.pwrite(b"\1" * BLOCK_BYTES, offset)
     initial_booked_bytes = get_store()["booked_bytes"]
     for index in range(8):
         for offset in range(index * BLOCK_BYTES, 512 * MIB, MIB):
