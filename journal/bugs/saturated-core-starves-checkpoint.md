@@ -1,6 +1,6 @@
 # A saturated core starved the checkpoint
 
-Open. [The attempted fix](../experiments/lagging-checkpoint-first.patch) has the test, `SaturatedCoreTest`. Found by a model that [traced the fan-in's tail](../where-the-time-goes.md#after). Commit b1c60a04
+Test: `SaturatedCoreTest`. Found by a model that [traced the fan-in's tail](../where-the-time-goes.md#after). Commit b1c60a04
 schedules checkpoints in the same way.
 
 **Symptom.** At 300 clients, checkpoints got about 1% of a saturated core at every rate. The longest took 26 to 59 ms at 16,000
@@ -34,4 +34,7 @@ the worst p99 was 85, 96 and 709 times the budget, against 3.3, 53 and 219.
 | AF_XDP on veth, without NIC cores | 1,892, 1,892, 2,056 | 2,507, 2,867, 8,028 |
 
 On AF_XDP every run was worse, though the last also lost 2 s of CPU time to the host. The likely cause is that aggressors keep the store delaying writes, so
-its steps pass conforming requests. A further attempt should let the job pass only the other bulk jobs.
+its steps pass conforming requests.
+
+**Fix.** The job stays bulk, and after 200 µs passes only the other bulk jobs, so it takes no turn from conforming requests. The test passes with it.
+The main job has [run with it](../aged-cluster.md), but not alternately without it, so the gain on real cores is still not shown.

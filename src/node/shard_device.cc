@@ -39,18 +39,23 @@ std::unique_ptr<io::Device> open_device(reactor::Reactor& reactor, const NodeCon
   return device;
 }
 
-store::StoreOptions make_store_options(const NodeConfig& node, bool is_format_forced) {
+std::pair<std::uint64_t, std::uint64_t> get_map_cache_bounds(const NodeConfig& node) {
+  if (node.map_cache_bytes) return {*node.map_cache_bytes, *node.map_cache_bytes};
   // By default, the caches of all shards may take up to half of the machine's memory.
-  const std::uint64_t memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  const std::uint64_t cache_bytes_max =
-      memory_bytes / 2 / std::max<std::size_t>(node.shards.size(), 1);
+  static const std::uint64_t memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  return {store::StoreOptions{}.map_cache_bytes,
+          memory_bytes / 2 / std::max<std::size_t>(node.shards.size(), 1)};
+}
+
+store::StoreOptions make_store_options(const NodeConfig& node, bool is_format_forced) {
+  const auto [cache_bytes_min, cache_bytes_max] = get_map_cache_bounds(node);
   return {.new_store_id = generate_random<StoreId>(),
           .new_log_salt = generate_random<std::uint64_t>(),
           .is_format_forced = is_format_forced,
           // The controller may yet refuse the store. Its acceptance leads to the first commit.
           .is_unchanged_until_commit = true,
-          .map_cache_bytes = node.map_cache_bytes.value_or(store::StoreOptions{}.map_cache_bytes),
-          .map_cache_bytes_max = node.map_cache_bytes.value_or(cache_bytes_max)};
+          .map_cache_bytes = cache_bytes_min,
+          .map_cache_bytes_max = cache_bytes_max};
 }
 
 bool format_blank_shard(const NodeConfig& node, const ShardConfig& shard) {

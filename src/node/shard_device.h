@@ -16,6 +16,9 @@ namespace keel::node {
 // recognize, so a mistyped path would destroy its contents.
 bool has_store(const NodeConfig& node, const std::filesystem::path& path);
 
+// Returns StoreOptions::map_cache_bytes and map_cache_bytes_max of each shard.
+std::pair<std::uint64_t, std::uint64_t> get_map_cache_bounds(const NodeConfig& node);
+
 std::unique_ptr<io::Device> open_device(reactor::Reactor& reactor, const NodeConfig& node,
                                         const media::DeviceOptions& options);
 store::StoreOptions make_store_options(const NodeConfig& node, bool is_format_forced);

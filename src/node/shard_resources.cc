@@ -11,6 +11,7 @@
 #include "data_plane/media/calibration.h"
 #include "keel/status.h"
 #include "node/cpu_calibration.h"
+#include "node/shard_device.h"
 
 namespace keel::node {
 namespace {
@@ -39,23 +40,24 @@ ShardResources build_resources(const NodeConfig& node, const media::DeviceOption
                                const media::MediaCosts& disk_costs) {
   std::vector layers{disk_costs};
   std::uint64_t iops_min = node.capacity_iops ? 0 : node.capacity_iops_min;
-  std::uint64_t iops_max = std::min(kCoreIopsMax, media::get_bookable_write_iops(disk_costs));
+  std::uint64_t write_iops = media::get_bookable_write_iops(disk_costs);
   if (node.device_profile) {
     // The costs of flash depend on its history, so the shard finds them as it does on a real disk.
     layers.push_back(node.device_profile->flash
                          ? media::measure_profile(*node.device_profile)
                          : media::compute_profile_costs(*node.device_profile));
     if (node.device_profile->flash)
-      iops_max = std::min(iops_max, media::get_bookable_write_iops(layers.back()));
+      write_iops = std::min(write_iops, media::get_bookable_write_iops(layers.back()));
     iops_min = std::min(iops_min,
                         media::build_cost_model({}, {&layers.back(), 1}, {}).get_capacity_iops());
   }
   const qos::CostModel model = media::build_cost_model(cpu_costs, layers, node.capacity_iops);
   const std::uint64_t iops =
-      node.capacity_iops.value_or(std::min(model.get_capacity_iops(), iops_max));
+      node.capacity_iops.value_or(std::min({model.get_capacity_iops(), kCoreIopsMax, write_iops}));
   return {.device_options = device_options,
           .cost_model = model,
           .device_model = media::build_cost_model({}, layers, {}),
+          .rates = {kCoreIopsMax, write_iops, model},
           .capacity_iops = std::max(iops, iops_min),
           .overcommitted_iops = std::max(iops, iops_min) - iops,
           .capacity_iops_min = node.capacity_iops.value_or(iops_min)};
@@ -70,6 +72,14 @@ ShardResources ShardResources::limit_capacity(std::optional<std::uint64_t> susta
   limited.capacity_iops = std::max(iops, capacity_iops_min);
   limited.overcommitted_iops = limited.capacity_iops - iops;
   return limited;
+}
+
+ShardResources ShardResources::book_full_store(const NodeConfig& node,
+                                               std::uint64_t capacity_block_count) const {
+  if (node.capacity_iops) return *this;
+  const auto [cache_bytes_min, cache_bytes_max] = get_map_cache_bounds(node);
+  return limit_capacity(shard::estimate_full_store_iops(
+      rates, {capacity_block_count, cache_bytes_min, cache_bytes_max, node.scrub_interval}));
 }
 
 struct DiskCalibration {

@@ -9,6 +9,7 @@
 #include "data_plane/media/backing_file.h"
 #include "data_plane/media/media_costs.h"
 #include "data_plane/qos/cost_model.h"
+#include "data_plane/shard/full_store_capacity.h"
 #include "node/node_config.h"
 
 namespace keel::node {
@@ -20,9 +21,13 @@ struct ShardResources {
   // Returns these resources with the capacity of a shard that has learned `sustained_iops`.
   ShardResources limit_capacity(std::optional<std::uint64_t> sustained_iops) const;
 
+  // Returns these resources with the capacity that remains once the store is full.
+  ShardResources book_full_store(const NodeConfig& node, std::uint64_t capacity_block_count) const;
+
   media::DeviceOptions device_options;
   qos::CostModel cost_model;
   qos::CostModel device_model{};         // As calibrated, and without the CPU.
+  shard::ShardRates rates{};             // The bounds from which capacity_iops follows.
   std::uint64_t capacity_iops = 0;       // What admission books against.
   std::uint64_t overcommitted_iops = 0;  // The part of it that comes from capacity_iops_min.
   std::uint64_t capacity_iops_min = 0;   // The configuration keeps the capacity at or above it.

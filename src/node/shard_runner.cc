@@ -154,8 +154,9 @@ void ShardRunner::open_store(Formatting formatting) {
   } catch (const std::exception& error) {
     return fail_shard(error.what());
   }
-  store_ = store::open_store(*device_, buffer_pool_,
-                             make_store_options(node_, formatting == Formatting::kIfPresent));
+  store::StoreOptions options = make_store_options(node_, formatting == Formatting::kIfPresent);
+  options.chunk_source = &chunk_thread_.emplace(resources_.device_options.background_cpus);
+  store_ = store::open_store(*device_, buffer_pool_, options);
   offline_.reset();
   retry_time_ = BootClock::now();
   has_logged_missing_store_ = false;
@@ -272,7 +273,8 @@ ShardReport ShardRunner::build_report() const {
   if (offline_) return {.offline = offline_};
   const store::StoreUsage usage = store_->get_usage();
   const ShardResources resources =
-      shard_ != nullptr ? resources_.limit_capacity(shard_->get_sustained_iops()) : resources_;
+      resources_.book_full_store(node_, usage.capacity_block_count)
+          .limit_capacity(shard_ != nullptr ? shard_->get_sustained_iops() : std::nullopt);
   // A capacity of 0, from a very slow or full disk, would invalidate the node's whole heartbeat.
   return {
       .heartbeat =

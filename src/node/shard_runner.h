@@ -10,6 +10,7 @@
 #include "control_plane/api/heartbeat.h"
 #include "data_plane/media/monitored_device.h"
 #include "data_plane/shard/shard.h"
+#include "node/chunk_thread.h"
 #include "node/shard_network.h"
 #include "node/shard_resources.h"
 
@@ -98,6 +99,7 @@ class ShardRunner final : public io::Poller {
 
   ShardResources resources_;
   std::unique_ptr<media::MonitoredDevice> device_;
+  std::optional<ChunkThread> chunk_thread_;
   std::unique_ptr<store::Store> store_;         // Null while the shard is offline.
   std::unique_ptr<shard::Shard> shard_;         // Null until the store is accepted.
   Formatting formatting_ = Formatting::kNever;  // That of the opening in progress.

@@ -3,21 +3,20 @@
 #include <algorithm>
 #include <numeric>
 
+#include "data_plane/shard/full_store_capacity.h"
+
 namespace keel::shard {
 namespace {
 
 // Few enough that scattered blocks do not occupy every channel of the device.
 constexpr std::size_t kBlocksPerRead = 4;
-// A pass is planned for this part of scrub_interval, which leaves time for periods of saturation.
-constexpr int kPlannedPercent = 80;
+// It reads whole chunks while it is this far behind, as on a saturated shard.
+constexpr Duration kLagMin = 10ms;
 // A nearly empty store must not plan so long a pause that it misses its own growth.
 constexpr Duration kTimePerBlockMax = 1s;
 // The scrubber makes up for delays of up to this time, so late timers do not lower its rate.
 constexpr Duration kBacklogMax = 100ms;
 constexpr Duration kUpdateIntervalMax = 1min;
-// Under saturation, the scrubber keeps a tenth of its rate. Admission does not book that.
-constexpr std::uint64_t kReservationDivisor = 10;
-constexpr std::uint64_t kReservationIopsMax = 1000;
 // A listing with a temporary read error is repeated at this interval, until the timeout.
 constexpr Duration kListRetryInterval = 1s;
 constexpr Duration kListRetryTimeout = 30s;
@@ -109,10 +108,10 @@ void Scrubber::update_rate() {
   for (const store::MemberStore* const member : context_.store.list_members()) {
     block_count += count_scrubbed_blocks(*member);
   }
-  const Duration pass_time = context_.options.scrub_interval / 100 * kPlannedPercent;
+  const Duration pass_time = context_.options.scrub_interval / 100 * kScrubPlannedPercent;
   time_per_block_ = std::clamp(pass_time / block_count, Duration{1}, kTimePerBlockMax);
-  const std::uint64_t reservation_iops =
-      std::min(1s / time_per_block_ / kReservationDivisor + 1, kReservationIopsMax);
+  const std::uint64_t reservation_iops = get_scrub_reservation_iops(
+      block_count, context_.options.scrub_interval, context_.options.cost_model);
   context_.dispatcher.get_scheduler().set_policy(
       flow_,
       {.base_iops = static_cast<double>(reservation_iops),
@@ -204,7 +203,9 @@ std::uint32_t Scrubber::list_next_blocks() {
 std::uint32_t Scrubber::read_next_blocks() {
   store::ReadOperation& read = read_.get_operation();
   read.layer = position_.layer;
-  read.block_count = std::min(kBlocksPerRead, unread_blocks_.size());
+  const bool is_behind = next_operation_time_ + kLagMin < context_.timers.get_time();
+  read.block_count =
+      std::min<std::size_t>(is_behind ? kChunkBlockCount : kBlocksPerRead, unread_blocks_.size());
   std::copy_n(unread_blocks_.begin(), read.block_count, read.block_indexes.begin());
   unread_blocks_.erase(unread_blocks_.begin(), unread_blocks_.begin() + read.block_count);
   context_.statistics.scrubbed_bytes += std::uint64_t{read.block_count} * kBlockBytes;

@@ -60,8 +60,7 @@ class PollingShard final : public Shard {
     if (context_.store.get_status() != store::StoreStatus::kReady) return close_connections();
     has_worked |= context_.dispatcher.complete_commits();
     has_worked |= context_.dispatcher.start_tasks();
-    if (!store_job_.is_linked() && context_.store.get_background_deadline() <= now)
-      context_.core.schedule(store_job_, qos::Priority::kBulk);
+    schedule_store_job(now);
     if (context_.core.run_jobs()) {
       has_worked = true;
       if (context_.store.get_status() != store::StoreStatus::kReady) return close_connections();
@@ -147,6 +146,23 @@ class PollingShard final : public Shard {
   }
 
  private:
+  // On a saturated core, a bulk job waits for the send jobs of all connections, and a checkpoint
+  // with one step in each such round ends after the log is full. So while the store delays writes,
+  // its job passes the other bulk jobs. See journal/bugs/saturated-core-starves-checkpoint.md.
+  void schedule_store_job(TimePoint now) {
+    constexpr Duration kWaitMax = 200us;
+    constexpr Duration kLead = 1s;
+    if (store_job_.is_linked()) {
+      if (now >= store_job_deadline_ && context_.store.get_write_delay() > Duration{}) {
+        context_.core.schedule(store_job_, qos::Priority::kBulk, -kLead);
+        store_job_deadline_ = kNever;
+      }
+    } else if (context_.store.get_background_deadline() <= now) {
+      context_.core.schedule(store_job_, qos::Priority::kBulk);
+      store_job_deadline_ = now + kWaitMax;
+    }
+  }
+
   Duration run_checkpoint_step() {
     context_.core.end_poll();
     context_.members.get_damage_table().save_new_ranges();
@@ -181,6 +197,7 @@ class PollingShard final : public Shard {
   Scrubber scrubber_;
   MediaMonitor media_monitor_;
   qos::Job store_job_{[this] { return run_checkpoint_step(); }};
+  TimePoint store_job_deadline_;
   Timer probe_timer_{[this] { context_.store.probe_device(); }};
 };
 

@@ -1,5 +1,7 @@
 #include "data_plane/store/admitted_pages.h"
 
+#include <bit>
+
 #include "common/base/prefetch.h"
 
 namespace keel::store {
@@ -11,6 +13,8 @@ constexpr std::size_t kEvictionProbeCount = 8;
 constexpr std::uint32_t kProtectedAgeMax = 1 << 18;
 // Enough for the leaves of the largest device, with a snapshot of everything.
 constexpr std::uint64_t kPageCountMax = 1 << 25;
+constexpr std::uint64_t kSlabBytesMin = 32 << 10;
+constexpr std::uint64_t kSlabBytesMax = ChunkSource::kChunkSizeBytes;
 
 }  // namespace
 
@@ -19,7 +23,13 @@ AdmittedPages::AdmittedPages(Arena& arena, std::uint64_t capacity_bytes_max)
     : arena_(arena),
       slots_(std::min(capacity_bytes_max / kCompactPageBytes, kPageCountMax) * 5 / 3 +
                  kEvictionProbeCount,
-             &arena) {}
+             &arena),
+      slab_bytes_(
+          std::clamp(std::bit_floor(capacity_bytes_max / 128), kSlabBytesMin, kSlabBytesMax)) {}
+
+AdmittedPages::~AdmittedPages() {
+  for (CompactPage* const slab : slabs_) arena_.deallocate(slab, slab_bytes_);
+}
 
 bool AdmittedPages::is_below_quota(VolumeId volume_id) const {
   return 8 * volume_count_ * volume_page_counts_[to_integer(volume_id) % kVolumeIndexCount] <
@@ -47,11 +57,13 @@ void AdmittedPages::add_page(Address address, const LeafPage& page, VolumeId vol
   Slot& slot = find_slot(address);
   slot.use_time = time_;
   if (slot.page != nullptr) return;
-  auto* const compact_page = arena_.create_object<CompactPage>();
-  slot.page = compact_page;
-  slot.is_compact = compact_page->encode(page);
-  if (!slot.is_compact) {
-    arena_.destroy_object(compact_page);
+  slot.position = compact_addresses_.size();
+  CompactPage& compact_page = get_compact_page(slot.position);
+  slot.is_compact = compact_page.encode(page);
+  if (slot.is_compact) {
+    slot.page = &compact_page;
+    compact_addresses_.push_back(address);
+  } else {
     slot.page = arena_.create_object<LeafPage>(page);
   }
   slot.address = address;
@@ -86,13 +98,35 @@ void AdmittedPages::evict_one_page() {
   prefetch_bytes(&slots_[probe_index_], 2 * kEvictionProbeCount * sizeof(Slot));
 }
 
+// `position` is at most the number of compact pages.
+CompactPage& AdmittedPages::get_compact_page(std::size_t position) {
+  const std::size_t slab_page_count = slab_bytes_ / sizeof(CompactPage);
+  if (position == slabs_.size() * slab_page_count)
+    slabs_.push_back(static_cast<CompactPage*>(arena_.allocate(slab_bytes_)));
+  return slabs_[position / slab_page_count][position % slab_page_count];
+}
+
+// Moves the last page into the gap, and keeps one spare slab.
+void AdmittedPages::remove_compact_page(const Slot& slot) {
+  Slot& last = find_slot(compact_addresses_.back());
+  if (&last != &slot) *static_cast<CompactPage*>(slot.page) = *static_cast<CompactPage*>(last.page);
+  last.page = slot.page;
+  last.position = slot.position;
+  compact_addresses_[slot.position] = last.address;
+  compact_addresses_.pop_back();
+  if (compact_addresses_.size() / (slab_bytes_ / sizeof(CompactPage)) + 2 < slabs_.size()) {
+    arena_.deallocate(slabs_.back(), slab_bytes_);
+    slabs_.pop_back();
+  }
+}
+
 // Moves back each later slot of the cluster whose search would otherwise end at the empty one.
 void AdmittedPages::remove_slot(Slot& slot) {
   used_bytes_ -= count_bytes(slot);
   --page_count_;
   if (--volume_page_counts_[slot.volume_index] == 0) --volume_count_;
   if (slot.is_compact) {
-    arena_.destroy_object(static_cast<CompactPage*>(slot.page));
+    remove_compact_page(slot);
   } else {
     arena_.destroy_object(static_cast<LeafPage*>(slot.page));
   }

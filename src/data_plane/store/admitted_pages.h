@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -21,6 +22,9 @@ class AdmittedPages {
 
   // The table has a fixed size, because a rehash would stall the core.
   AdmittedPages(Arena& arena, std::uint64_t capacity_bytes_max);
+  AdmittedPages(const AdmittedPages&) = delete;
+  AdmittedPages& operator=(const AdmittedPages&) = delete;
+  ~AdmittedPages();
 
   std::uint64_t get_used_bytes() const { return used_bytes_; }
   bool contains(Address address) const { return find_slot(address).page != nullptr; }
@@ -58,6 +62,7 @@ class AdmittedPages {
     std::uint32_t use_time = 0;
     std::uint16_t volume_index = 0;
     bool is_compact = false;
+    std::uint32_t position = 0;  // Of a compact page in the slabs.
   };
 
   static std::size_t count_bytes(const Slot& slot) {
@@ -81,9 +86,15 @@ class AdmittedPages {
     return const_cast<Slot&>(std::as_const(*this).find_slot(address));
   }
   void remove_slot(Slot& slot);
+  CompactPage& get_compact_page(std::size_t position);
+  void remove_compact_page(const Slot& slot);
 
   Arena& arena_;
   std::pmr::vector<Slot> slots_;
+  // The compact pages fill the slabs without gaps, so a cache that shrinks returns its memory.
+  const std::size_t slab_bytes_;
+  std::vector<CompactPage*> slabs_;
+  std::deque<Address> compact_addresses_;  // By position.
   std::size_t page_count_ = 0;
   std::uint64_t used_bytes_ = 0;
   std::uint32_t time_ = 0;

@@ -13,8 +13,6 @@ namespace keel::store {
 // writes.
 class CompactPage {
  public:
-  CompactPage() {}  // NOLINT(modernize-use-equals-default): that would fill it with zeros.
-
   // Returns false if the page has too many high parts.
   bool encode(const LeafPage& page) {
     std::uint32_t high_part_count = 0;

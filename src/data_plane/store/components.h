@@ -18,14 +18,21 @@ struct Components {
         io_queue(device, failure_latch, options.read_error_timeout),
         cache(io_queue, pool, arena, failure_latch, options.map_cache_bytes,
               std::min(options.map_cache_bytes_max,
-                       io_queue.get_block_count_limit() * kCacheBytesPerLeaf / kLeafEntryCount)) {}
+                       get_default_cache_bytes(io_queue.get_block_count_limit()))) {}
 
   // Has the map cache follow the size of the data. Snapshots and sparse maps have more leaves.
   void resize_cache() {
     const StoreUsage usage = allocator.get_usage();
     const std::uint64_t block_count = usage.capacity_block_count - usage.free_block_count;
-    cache.resize(std::min(allocator.get_map_page_count(), block_count / kLeafEntryCount) *
-                 kCacheBytesPerLeaf);
+    const std::uint64_t leaf_count =
+        std::min(allocator.get_map_page_count(), block_count / kLeafEntryCount);
+    // A backlog's arrays are not in the arena, and have some spare capacity.
+    const std::uint64_t other_bytes = arena.get_size_bytes() -
+                                      std::min(arena.get_size_bytes(), cache.get_admitted_bytes()) +
+                                      backlogs.block_count * sizeof(Backlog::Entry) * 9 / 8;
+    cache.resize(std::max(leaf_count * kMemoryBytesPerLeaf,
+                          other_bytes + leaf_count * kCacheBytesPerLeaf * 3 / 4) -
+                 other_bytes);
   }
 
   // Drops one reference to the page of `subtree`, which becomes garbage if that was the last.

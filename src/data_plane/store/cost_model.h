@@ -10,8 +10,9 @@
 
 namespace keel::store {
 
-// The default size of the map cache. With the bitmaps and the backlogs, a store then takes about
-// 1 GiB for each TiB of data.
+// By default, the map cache gets what the other structures leave of this, so that a store takes 1
+// GiB for each TiB of data. That is kCacheBytesPerLeaf without snapshots, and at least 3/4 of it.
+inline constexpr std::uint64_t kMemoryBytesPerLeaf = 1012;
 inline constexpr std::uint64_t kCacheBytesPerLeaf = 840;
 // The backlogs' target size. A leaf is merged with twice as many updates.
 inline constexpr std::uint64_t kBacklogEntryCountPerPage = 3;
@@ -22,6 +23,10 @@ inline constexpr std::uint64_t kUsedBlocksPerBacklogEntry = 72;
 inline constexpr std::uint64_t kUnboundedBacklogEntryCount = 1 << 21;
 // Each entry may keep a replaced block from being freed.
 inline constexpr std::uint64_t kFreeBlocksPerBacklogEntry = 16;
+
+inline std::uint64_t get_default_cache_bytes(std::uint64_t data_block_count) {
+  return data_block_count / kLeafEntryCount * kCacheBytesPerLeaf;
+}
 
 // Returns the bound of the backlogs' target size, which applies besides their entries for each
 // page.

@@ -87,6 +87,7 @@ class PageCache {
     capacity_bytes_ = std::clamp(capacity_bytes, capacity_bytes_min_, capacity_bytes_max_);
   }
 
+  std::uint64_t get_admitted_bytes() const { return admitted_pages_.get_used_bytes(); }
   std::uint64_t get_corrupt_page_count() const { return corrupt_page_count_; }
 
   // Both return the page, and start to read it unless it is cached. A checkpoint page that is

@@ -19,7 +19,8 @@ class DeviceStore final : public Store {
   DeviceStore(io::Device& device, BufferPool& buffer_pool, const StoreOptions& options)
       : store_(device, buffer_pool, options),
         checkpointer_(store_),
-        probe_buffer_(buffer_pool.allocate(1)) {
+        probe_buffer_(buffer_pool.allocate(1)),
+        chunk_source_(options.chunk_source) {
     store_.runner.start(recover_or_format(store_, options));
   }
 
@@ -219,6 +220,7 @@ class DeviceStore final : public Store {
     store_.cache.submit_writes(store_.pace);
     if (!is_open_ && store_.runner.is_idle()) {
       is_open_ = true;
+      store_.arena.use_chunk_source(chunk_source_);
       store_.resize_cache();
       if (checkpointer_.has_deferred_work()) checkpointer_.schedule();
       schedule_checkpoint();
@@ -230,6 +232,7 @@ class DeviceStore final : public Store {
   Checkpointer checkpointer_;
   CheckpointVerifier verifier_{store_, checkpointer_};
   Buffer probe_buffer_;
+  ChunkSource* const chunk_source_;
   Transfer probe_;
   bool is_open_ = false;
 };

@@ -12,6 +12,8 @@
 
 namespace keel::store {
 
+class ChunkSource;
+
 // Counts the mutations of a store since it was opened.
 enum class CommitIndex : std::uint64_t {};
 
@@ -38,6 +40,8 @@ struct StoreOptions {
   // A replica adds no map page for a trim from its tail, where that trim changes no
   // block. Such blocks keep their lower sequence.
   bool omits_empty_trims = true;
+  // Without it, a large store faults in huge pages while it serves. It must outlive the store.
+  ChunkSource* chunk_source = nullptr;
 };
 
 enum class StoreStatus : std::uint8_t {

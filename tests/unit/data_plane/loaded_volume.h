@@ -23,6 +23,7 @@ struct LoadedVolumeOptions {
   client::VolumeOptions volume;
   std::uint64_t working_set_bytes = 6 << 20;
   simulation::HostId host = kClientHost;
+  bool is_sparse = false;  // Each chunk of the working set is in a map leaf of its own.
 };
 
 // A volume of three stripes on a client core of its own, which sends uniform random requests.
@@ -115,7 +116,9 @@ class LoadedVolume final : private client::VolumeObserver, private io::Poller {
     request.owner = this;
     request.submission_time = loop_.get_time();
     request.operation = operation;
-    request.offset_bytes = offset_bytes;
+    constexpr std::uint64_t kRowBytes = 3 * kChunkBytes;
+    request.offset_bytes =
+        offset_bytes + (options_.is_sparse ? offset_bytes / kRowBytes * 15 * kRowBytes : 0);
     request.length_bytes = length_bytes;
     request.data = (operation == Operation::kRead ? read_bytes_ : written_bytes_).data();
     const Status status = volume_->submit(request);

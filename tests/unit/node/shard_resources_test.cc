@@ -67,6 +67,16 @@ TEST_F(ShardResourcesTest, LearnedCapacityLowersAdmissionToTheConfiguredMinimum)
   EXPECT_EQ(get_resources().limit_capacity(1500).capacity_iops, 50'000);
 }
 
+TEST_F(ShardResourcesTest, LargeStoreIsBookedAsFullUnlessItsCapacityIsConfigured) {
+  constexpr std::uint64_t kLargeBlockCount = std::uint64_t{1} << 31;
+  node_.media = MediaKind::kRam;
+  const ShardResources resources = get_resources();
+  EXPECT_EQ(resources.book_full_store(node_, 1 << 20).capacity_iops, resources.capacity_iops);
+  EXPECT_LT(resources.book_full_store(node_, kLargeBlockCount).capacity_iops, 52'000);
+  node_.capacity_iops = 300'000;
+  EXPECT_EQ(get_resources().book_full_store(node_, kLargeBlockCount).capacity_iops, 300'000);
+}
+
 TEST_F(ShardResourcesTest, FlashIsSoldAtAQuarterOfItsPeakWriteRate) {
   node_.media = MediaKind::kRam;
   node_.device_profile = media::kNvmeProfile;

@@ -48,6 +48,16 @@ TEST(AdmittedPagesTest, FindsExactlyThePagesThatWereNotRemoved) {
   EXPECT_EQ(pages.get_used_bytes(), 0);
 }
 
+TEST(AdmittedPagesTest, EvictionsReturnTheMemory) {
+  Arena arena;
+  AdmittedPages pages(arena, 1000 * AdmittedPages::kCompactPageBytes);
+  for (Address address = 1; address < 3000; address += 3)
+    pages.add_page(address, make_page(address), VolumeId{1});
+  const std::uint64_t size_bytes = arena.get_size_bytes();
+  for (int count = 0; count < 800; ++count) pages.evict_one_page();
+  EXPECT_LT(arena.get_size_bytes(), size_bytes / 4);
+}
+
 TEST(AdmittedPagesTest, ScanReplacesItsOwnPages) {
   Arena arena;
   AdmittedPages pages(arena, kCapacity * AdmittedPages::kCompactPageBytes);
