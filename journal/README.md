@@ -87,6 +87,8 @@ of its time; the [manual](../README.md#documentation) describes the present.
 - [Store: deltas over immutable trees](store-deltas-and-checkpoints.md)
 - [The store at 8 to 16 TiB: format 3](store-format-3.md)
 - [The store's CPU time, and sequential writes](store-cpu.md)
+- [The store's CPU time and long checkpoints at 8 TiB](store-cache-misses.md)
+- [Admission books a full store](full-store-admission.md)
 - [Background work that one volume causes](store-isolation.md)
 - [Trims cost space](trims.md)
 - [A corrupt map page loses its blocks, not its store](lost-map-pages.md)
@@ -160,6 +162,7 @@ of its time; the [manual](../README.md#documentation) describes the present.
 - [The load generator](load-generator.md)
 - [One benchmark on many machines](distributed-bench.md)
 - [The main job with the maps of a TiB](large-maps.md)
+- [The main job on aged stores of 8 TiB](aged-cluster.md)
 
 ## Bugs
 
