@@ -21,6 +21,15 @@ epoch, makes it a majority. The executable model had checked that order, and bot
 
 If a member returns first, the holder leaves the provisional view for it, so a controller that does not answer costs nothing.
 
+## Detecting the stall
+
+The first version asked the failure detector: no healthy quorum, and one member reachable. It met the 2 s on the old transport. The new one
+judges a member by comparing it with a quorum, so with two of three silent it rates both as merely late for 3 s, and a real cluster stalled for
+3.6 to 4.1 s. The simulated crashes still passed, and only a simulated partition showed the same. The candidate's grant also reopened the silent
+channels, which made them look healthy for a moment; the request lapsed, and the controller cancelled the candidate.
+
+Now a stall starts when both other members are late at all, and only a reply from one of them ends it.
+
 ## The restore
 
 Until now, the members of the highest view were always a majority of the true membership. A provisional view whose swap never happened is

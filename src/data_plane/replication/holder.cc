@@ -342,7 +342,7 @@ void Holder::check_view() {
   }
   const std::optional<Quorum> best = group_.choose_quorum();
   const TimePoint idle_failover_time = std::exchange(idle_failover_time_, kNever);
-  if (check_provisional_view(best) || !best || prefers_bypass()) return;
+  if (check_provisional_view() || !best || prefers_bypass()) return;
 
   const QuorumDefects defects = group_.count_defects(group_.get_quorum());
   const QuorumDefects best_defects = group_.count_defects(*best);
@@ -365,9 +365,9 @@ void Holder::check_view() {
   }
 }
 
-bool Holder::check_provisional_view(std::optional<Quorum> best) {
+bool Holder::check_provisional_view() {
   const std::optional<Quorum> provisional =
-      witness_replacement_.choose_quorum(best, !reads_.is_idle() || !writes_.is_idle());
+      witness_replacement_.choose_quorum(!reads_.is_idle() || !writes_.is_idle());
   if (!provisional) {
     // The controller may never answer.
     if (group_.is_provisional()) break_view();

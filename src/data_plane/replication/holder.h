@@ -130,8 +130,8 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void release_witnesses();
   void advance_takeover();
   void check_view();
-  // Starts or ends a provisional view, and returns whether one runs. `best` is the group's choice.
-  bool check_provisional_view(std::optional<Quorum> best);
+  // Starts or ends a provisional view, and returns whether one runs.
+  bool check_provisional_view();
   // Returns whether a failover waits until `time`, which it chooses if that is kNever.
   bool postpone_idle_failover(TimePoint time);
   void bypass_member(std::uint32_t slot);

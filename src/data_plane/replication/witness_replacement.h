@@ -14,21 +14,26 @@ class WitnessReplacement {
  public:
   explicit WitnessReplacement(StripeGroup& group) : group_(group) {}
 
-  // `best` is the group's choice. Returns the provisional quorum if the holder has nothing better.
-  std::optional<Quorum> choose_quorum(std::optional<Quorum> best, bool has_requests);
+  // Returns the provisional quorum, once requests have waited and the candidate is ready.
+  std::optional<Quorum> choose_quorum(bool has_requests);
   // See wire::StripeReport.
-  bool needs_witness() const { return group_.get_time() >= request_time_; }
-
+  bool needs_witness() const { return needs_witness_; }
   // The stripe is stalled, but has had no request that would justify a replacement.
-  bool awaits_request() const { return has_survivor_ && request_time_ == kNever; }
+  bool awaits_request() const { return stall_ && !stall_->has_requests; }
 
  private:
-  // Returns a replica that has every acknowledged write, if no healthy quorum exists.
-  std::optional<std::uint32_t> find_surviving_slot(std::optional<Quorum> best) const;
+  struct Stall {
+    std::uint32_t surviving_slot = 0;  // This replica has every acknowledged write.
+    TimePoint start_time;
+    bool has_requests = false;
+  };
+
+  std::optional<Stall> detect_stall() const;
+  bool has_ended(const Stall& stall) const;
 
   StripeGroup& group_;
-  TimePoint request_time_ = kNever;
-  bool has_survivor_ = false;
+  std::optional<Stall> stall_;
+  bool needs_witness_ = false;
 };
 
 }  // namespace keel::replication

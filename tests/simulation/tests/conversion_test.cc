@@ -20,8 +20,10 @@ class ConversionTest : public ScriptFixture {
   // The controller applies the swap, and the first holder never hears of that.
   void convert_without_answer(std::uint32_t copy_count, Probe probe) {
     cluster_.update_volume(volume_, {.copy_count = copy_count});
+    wait_for_probe(Probe::kSwapRequested, h1_.get_host());
+    context_.network.block_link(kControllerHost, h1_.get_host());
     wait_for_probe(probe, kControllerHost);
-    partition(h1_.get_host(), kControllerHost);
+    context_.network.block_link(h1_.get_host(), kControllerHost);
   }
 
   LeaseSession& first_ = attach(h1_);

@@ -42,6 +42,14 @@ TEST_P(CrashKindTest, WriteStallsForAtMostTwoSeconds) {
 INSTANTIATE_TEST_SUITE_P(Both, CrashKindTest,
                          testing::Values(CrashKind::kKill, CrashKind::kPowerLoss));
 
+// The controller still hears from both, and would cancel the candidate if the request lapsed.
+TEST_F(WitnessReplacementTest, PartitionStallsAWriteForAtMostTwoSeconds) {
+  for (const SimulatedNode* node : {&b_, &w_}) partition(h1_.get_host(), node->get_host());
+  const Duration start_time = context_.loop.get_elapsed_time();
+  write(first_, kY);
+  EXPECT_LT(context_.loop.get_elapsed_time() - start_time, 2s);
+}
+
 TEST_F(WitnessReplacementTest, ReadAloneStartsTheReplacement) {
   crash_replica_and_witness();
   EXPECT_EQ(read(first_, kX), x1_);
@@ -119,12 +127,17 @@ TEST_F(WitnessReplacementTest, ReturningReplicaEndsTheWaitForTheController) {
 // The old witness is a member for the second holder, which the restored database does not know.
 TEST_F(WitnessReplacementTest, RestoreDoesNotTakeAProvisionalViewForAMajority) {
   const ControlPlane::Backup backup = cluster_.get_control_plane().take_backup();
-  for (const SimulatedNode* node : {&b_, &w_}) partition(h1_.get_host(), node->get_host());
+  partition(h1_.get_host(), b_.get_host());
+  write(first_, kY);
+  cluster_.run_for(4s);
+  partition(h1_.get_host(), w_.get_host());
   start_request(first_, Operation::kWrite, kX);
   stop_at_provisional_view();
+  const MemberId provisional_id = get_stripe().candidate.value().member.member_id;
   h1_.crash(CrashKind::kPowerLoss);
   start_restore(backup);
   finish_restore();
+  EXPECT_EQ(get_stripe().find_slot(provisional_id), std::nullopt);
   EXPECT_EQ(&get_slot_node(1), &b_);
 }
 

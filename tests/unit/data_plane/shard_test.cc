@@ -143,6 +143,15 @@ TEST_F(ShardTest, RefusesMalformedWritesAndThenAcceptsAValidOne) {
   EXPECT_EQ(append({{kFirstSequence, end_block - 1, 1}}), Result::kOk);
 }
 
+TEST_F(ShardTest, RepeatedAcceptKeepsTheWritesOfItsView) {
+  accept_view();
+  ASSERT_EQ(append({{kFirstSequence, 0, 1}}), Result::kOk);
+  ASSERT_EQ(client.call({.type = MessageType::kAccept, .view_id = kView},
+                        get_object_bytes(wire::AcceptRequest{})),
+            Result::kOk);
+  EXPECT_EQ(append({{get_successor(kFirstSequence), 0, 1}, kFirstSequence}), Result::kOk);
+}
+
 TEST_F(ShardTest, AnswersBusyToAClientThatIgnoresItsCreditWindow) {
   accept_view();
   constexpr int kRequestCount = 3000;
