@@ -70,6 +70,7 @@ of its time; the [manual](../README.md#documentation) describes the present.
 - [Converting between two and three copies](conversion.md)
 - [Replacing a witness inside the view](witness-replacement.md)
 - [The wait after a power loss stays](wait-after-power-loss.md)
+- [Spreading the rebuild of a lost disk](rebuild-spread.md)
 - [Client fan-out or primary-backup forwarding](write-fan-out.md)
 - [Failing over while a swap is unanswered](joint-views.md)
 - [A read lease that survives a stopped clock](read-lease.md)

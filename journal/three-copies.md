@@ -107,6 +107,9 @@ A disk has 10.85 TB of replicas and, in the placer's layout, 125 partner disks w
 | The last copy has an unreadable bit (10^-17) or fails too | 32 × 10.85 TB × 8 × 10^-17 = 0.028 | 0.010 × 8.4 × 10^-6 |
 | Loss | 0.033 | 8.5 × 10^-8 |
 
+Since [rebuilds are spread](rebuild-spread.md), the exposure is 19 minutes, with at most 160 and 320 partners. The same formulas then give
+0.030 and 2.7 × 10^-8.
+
 Correlated failures dominate both. The loss of 4 of 400 nodes at once destroys 20 of 30,000 volumes with two copies, and 0.1 with three.
 
 ## What remains

@@ -47,6 +47,14 @@ void Fleet::stop_nodes(std::uint32_t first_index, std::uint32_t node_count) {
   while (node_count-- > 0) stopped_node_indexes_.insert(first_index++);
 }
 
+void Fleet::fail_disk(std::uint32_t node_index) {
+  api::Heartbeat& node = nodes_[node_index];
+  node.offline_shards.push_back({.shard_index = static_cast<std::uint32_t>(node.stores.size() - 1),
+                                 .cause = api::OfflineCause::kFailed,
+                                 .endpoint = node.stores.back().endpoint});
+  node.stores.pop_back();
+}
+
 bool Fleet::create_volumes(std::uint32_t volume_count) {
   try {
     while (volume_count-- > 0) {
@@ -65,13 +73,14 @@ bool Fleet::create_volumes(std::uint32_t volume_count) {
 
 CopySummary Fleet::run_until_settled(double written_fraction) {
   CopySummary summary;
+  const TimePoint event_time = now_;
   std::optional<TimePoint> start_time;
   for (unsigned idle_step_count = 0; idle_step_count < kIdleStepCount; ++idle_step_count) {
     const TimePoint step_time = now_;
     send_heartbeats();
     plan_repairs();
     now_ = step_time + kStepDuration;
-    if (!advance_copies(written_fraction, summary)) continue;
+    if (!advance_copies(written_fraction, event_time, summary)) continue;
     idle_step_count = 0;
     start_time = start_time.value_or(step_time);
     summary.duration = now_ - *start_time;
@@ -148,7 +157,7 @@ void Fleet::plan_repairs() {
   }
 }
 
-bool Fleet::advance_copies(double written_fraction, CopySummary& summary) {
+bool Fleet::advance_copies(double written_fraction, TimePoint start_time, CopySummary& summary) {
   const std::set<VolumeId> volume_ids = state_.get_unsettled_volume_ids();
   absl::flat_hash_map<StoreId, unsigned> copy_counts;
   for (const VolumeId volume_id : volume_ids)
@@ -172,6 +181,7 @@ bool Fleet::advance_copies(double written_fraction, CopySummary& summary) {
         if (copied_bytes_[member_id] < stripe_bytes) continue;
         copied_bytes_.erase(member_id);
         summary.copied_bytes += stripe_bytes;
+        summary.copy_times.push_back(now_ - start_time);
         summary.source_nodes.insert(state_.get_store(stores[0]).node_name);
         summary.target_nodes.insert(state_.get_store(stores[1]).node_name);
       }

@@ -34,6 +34,7 @@ struct CopySummary {
   std::uint64_t copied_bytes = 0;
   std::set<std::string> source_nodes;
   std::set<std::string> target_nodes;
+  std::vector<Duration> copy_times;  // Of each replica, from the start of the run to its swap.
 };
 
 // The controller's placement, admission, repair and rebalancing on virtual time. Nodes are only
@@ -44,6 +45,8 @@ class Fleet {
 
   void add_nodes(std::uint32_t node_count);
   void stop_nodes(std::uint32_t first_index, std::uint32_t node_count);
+  // The node reports that the device of its last shard has failed.
+  void fail_disk(std::uint32_t node_index);
   // Stops at the first refusal, and returns whether there was none.
   bool create_volumes(std::uint32_t volume_count);
 
@@ -62,7 +65,7 @@ class Fleet {
   void send_heartbeats();
   void plan_repairs();
   // Returns whether any copy is in progress.
-  bool advance_copies(double written_fraction, CopySummary& summary);
+  bool advance_copies(double written_fraction, TimePoint start_time, CopySummary& summary);
   void report_swaps(const controller::VolumeRecord& volume,
                     const std::vector<std::size_t>& stripe_indexes);
 

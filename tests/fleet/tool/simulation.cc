@@ -1,3 +1,4 @@
+#include <absl/algorithm/container.h>
 #include <fmt/core.h>
 
 #include "control_plane/controller/logic/volumes/volumes.h"
@@ -64,7 +65,43 @@ void simulate_sale(const FleetOptions& options) {
   print_state("first refusal", fleet);
 }
 
+void measure_rebuilds(std::string_view event, std::uint32_t event_count, Fleet& fleet,
+                      const std::function<void(std::uint32_t)>& start_event) {
+  std::vector<Duration> times;
+  Duration last_time_sum{};
+  for (std::uint32_t index = 0; index < event_count; ++index) {
+    start_event(index);
+    const CopySummary summary = fleet.run_until_settled(/*written_fraction=*/1);
+    if (summary.copy_times.empty()) continue;
+    times.insert(times.end(), summary.copy_times.begin(), summary.copy_times.end());
+    last_time_sum += summary.copy_times.back();
+  }
+  if (times.empty()) return;
+  std::ranges::sort(times);
+  fmt::print(
+      "{} x {}: {} replicas; minutes until their swap: mean {:.1f}, half {}, 90% {}, last of an "
+      "event {:.0f}, last of all {}\n",
+      event_count, event, times.size(),
+      absl::c_accumulate(times, Duration{}) / 1.0min / times.size(), times[times.size() / 2] / 1min,
+      times[times.size() * 9 / 10] / 1min, last_time_sum / 1.0min / event_count,
+      times.back() / 1min);
+  print_state(event, fleet);
+}
+
 }  // namespace
+
+void run_rebuilds(const FleetOptions& options) {
+  Fleet fleet{options};
+  fleet.add_nodes(options.node_count);
+  fleet.create_volumes(options.volume_count);
+  fleet.run_until_settled(/*written_fraction=*/0);
+  print_state("start", fleet);
+  const std::uint32_t node_count = options.node_count;
+  measure_rebuilds("disk loss", 4, fleet,
+                   [&](std::uint32_t index) { fleet.fail_disk(index * node_count / 4); });
+  measure_rebuilds("node loss", 2, fleet,
+                   [&](std::uint32_t index) { fleet.stop_nodes(1 + index * node_count / 2, 1); });
+}
 
 void run_simulation(const FleetOptions& options) {
   simulate_sale(options);

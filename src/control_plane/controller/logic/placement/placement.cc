@@ -39,6 +39,40 @@ double get_weighted_utilization(std::initializer_list<Resource> resources) {
   return weight_sum > 0 ? utilization_sum / weight_sum : 0;
 }
 
+std::uint64_t count_partners(const StoreEntry& store, std::span<const StoreId> store_ids) {
+  std::uint64_t stripe_count = 0;
+  for (const StoreId store_id : store_ids) {
+    if (const auto entry = store.partner_counts.find(store_id); entry != store.partner_counts.end())
+      stripe_count += entry->second;
+  }
+  return stripe_count;
+}
+
+// Appends the current and former stores of the node that has `store`.
+void append_node_stores(const ClusterState& state, const StoreEntry& store,
+                        std::vector<StoreId>& store_ids) {
+  const NodeEntry* const node = state.find_node(store.node_name);
+  if (node == nullptr) return;
+  for (const auto* records : {&node->record.stores, &node->record.former_stores})
+    for (const StoreRecord& record : *records) store_ids.push_back(record.heartbeat.store_id);
+}
+
+// Returns `store`, and the other stores of its node that must be rebuilt too.
+std::vector<StoreId> list_lost_stores(const Context& context, const StoreEntry& store) {
+  std::vector<StoreId> store_ids;
+  append_node_stores(context.state, store, store_ids);
+  std::erase_if(store_ids, [&](StoreId store_id) {
+    return store_id == store.get_id() ||
+           get_urgency(context, context.state.get_store(store_id)) != Urgency::kLoss;
+  });
+  store_ids.push_back(store.get_id());
+  return store_ids;
+}
+
+bool is_large_cluster(const ClusterState& state) {
+  return state.get_store_ids().size() > kSmallClusterStoreCount;
+}
+
 // The replicas of a new stripe are chosen before the domains of the later ones are known. Returns
 // the demand of the one in `slot` if the next is on `next_replica`.
 Demand get_earlier_replica_demand(const ClusterState& state, const VolumeRecord& volume,
@@ -96,13 +130,36 @@ struct Placer::Search {
   // The stores of the volume's other members with the same role.
   MemberList<const StoreEntry*> member_stores;
   MemberList<DomainId> member_domains;
+  // A store with up to this many of those may be chosen to avoid a repeated pair of replicas. A
+  // volume with many stripes needs no even spread for its throughput.
+  std::ptrdiff_t member_count_max = 0;
+  // In a large cluster, for a replica: the stores of the nodes that have the stripe's other
+  // replicas, and the stores that the volume's other stripes pair with those nodes.
+  std::vector<StoreId> partner_node_store_ids;
+  MemberList<StoreId> paired_store_ids;
+  // In a large cluster, for the rebuild of a lost replica: the stores that were lost with it.
+  std::vector<StoreId> lost_store_ids;
+
+  // Returns how many copies the store would send one after the other if that node were lost.
+  std::uint64_t count_shared_stripes(const StoreEntry& store) const {
+    return std::max<std::uint64_t>(count_partners(store, partner_node_store_ids),
+                                   std::ranges::count(paired_store_ids, store.get_id()));
+  }
+  // Returns the copies that share the store's recovery budget, including those that it has yet to
+  // send.
+  std::uint64_t count_copies(const Target& target) const {
+    if (lost_store_ids.empty()) return 0;
+    return target.incoming_rebuild_count +
+           std::max<std::uint64_t>(target.outgoing_rebuild_count,
+                                   count_partners(*target.store, lost_store_ids));
+  }
 
   bool excludes(const StoreEntry& store) const {
     return std::count(excluded_domains.begin(), excluded_domains.end(), store.domain_id) > 0;
   }
 
-  // Lower is better: avoid a failed or slow device, spread the volume, then balance the load, then
-  // the member counts.
+  // Lower is better: avoid a failed or slow device and a queue of copies, spread the volume and the
+  // sources of a later rebuild, then balance the load, then the member counts.
   auto get_rank(const Target& target, const Policy& policy) const {
     const Booking& booking = target.get_booking();
     const api::StoreHeartbeat& capacity = target.store->record.heartbeat;
@@ -114,10 +171,14 @@ struct Placer::Search {
         {{iops, demand.base_iops, static_cast<double>(capacity.capacity_iops)},
          {bytes, demand.is_witness ? demand.failover_bytes : demand.bytes,
           capacity.capacity_bytes * policy.space_overcommit}});
+    const auto member_count = std::ranges::count(member_stores, target.store);
     return std::tuple{
         target.store->failure_count > 0,
         capacity.has_slow_device,
-        std::ranges::count(member_stores, target.store),
+        count_copies(target),
+        member_count > member_count_max,
+        count_shared_stripes(*target.store),
+        member_count,
         std::ranges::count(member_domains, target.store->domain_id),
         cost,
         demand.is_witness ? booking.get_witness_count() : booking.get_replica_bytes()};
@@ -414,8 +475,10 @@ std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
   const StripeRecord& stripe = volume.stripes[stripe_index];
   missing_capacity_ = {};
   if (!can_send_copy(stripe, slot)) return std::nullopt;
-  const Search search = start_search(volume, stripe, slot);
+  Search search = start_search(volume, stripe, slot);
   const StoreEntry* replaced_store = &context_.state.get_store(stripe.members[slot].store_id);
+  if (is_urgent && !search.demand.is_witness && is_large_cluster(context_.state))
+    search.lost_store_ids = list_lost_stores(context_, *replaced_store);
   const auto is_booked = [&](const Target& option) {
     return option.store->get_id() == stripe.members[slot].destination;
   };
@@ -467,13 +530,21 @@ std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
            (!may_overbook || stripe.get_layout().is_witness(slot) ||
             option.incoming_rebuild_count == 0 || spares_witnesses(option));
   };
-  // The member waits for a store of its family or its host that is only busy with other copies.
   const FamilyKey family_key = make_family_key(volume, stripe_index, slot);
-  Target* target = find_family_target(search, family_key, has_capacity) != nullptr
-                       ? find_family_target(search, family_key, is_ready)
-                   : find_host_target(search, has_capacity) != nullptr
-                       ? find_host_target(search, is_ready)
-                       : find_target(search, is_ready);
+  // The member waits for a store of its family or its host that is only busy with other copies. But
+  // a lost replica goes beyond its host's stores if another store can copy it at its full rate.
+  const auto choose_target = [&]() -> Target* {
+    if (find_family_target(search, family_key, has_capacity) != nullptr)
+      return find_family_target(search, family_key, is_ready);
+    const auto is_idle = [&](const Target& option) {
+      return search.count_copies(option) == 0 && is_ready(option);
+    };
+    if (Target* idle = search.lost_store_ids.empty() ? nullptr : find_target(search, is_idle))
+      return idle;
+    return find_host_target(search, has_capacity) != nullptr ? find_host_target(search, is_ready)
+                                                             : find_target(search, is_ready);
+  };
+  Target* const target = choose_target();
   if (target == nullptr) {
     const auto lacks_only_iops = [&](const Target& option) {
       return has_free_bytes(option, search.demand, get_freed_bytes(option)) && fits_copy(option) &&
@@ -578,7 +649,9 @@ bool Placer::is_failover_admitted(const VolumeRecord& volume, const StripeRecord
 Placer::Search Placer::start_search(const VolumeRecord& volume, const StripeRecord& stripe,
                                     std::uint32_t slot) {
   const ClusterState& state = context_.state;
-  Search search{.demand = state.get_member_demand(volume, stripe, slot), .host = load_host(volume)};
+  Search search{.demand = state.get_member_demand(volume, stripe, slot),
+                .host = load_host(volume),
+                .member_count_max = std::ssize(volume.stripes) / 8};
   for (const std::uint32_t other_slot : stripe.get_layout().get_members()) {
     const Member& other = stripe.members[other_slot];
     if (other_slot == slot || other.store_id == StoreId{}) continue;
@@ -595,7 +668,28 @@ Placer::Search Placer::start_search(const VolumeRecord& volume, const StripeReco
       search.member_domains.push_back(store->domain_id);
     });
   }
+  if (!search.demand.is_witness && is_large_cluster(state))
+    add_partners(volume, stripe, slot, search);
   return search;
+}
+
+// The state lacks the stripes of a new volume.
+void Placer::add_partners(const VolumeRecord& volume, const StripeRecord& stripe,
+                          std::uint32_t slot, Search& search) const {
+  for (const std::uint32_t other_slot : stripe.get_layout().get_replicas().without(slot)) {
+    if (const StoreEntry* store = context_.state.find_store(stripe.members[other_slot].store_id))
+      append_node_stores(context_.state, *store, search.partner_node_store_ids);
+  }
+  for (const StripeRecord& other_stripe : volume.stripes) {
+    const SlotSet replica_slots = other_stripe.get_layout().get_replicas();
+    const SlotSet partner_slots =
+        replica_slots & other_stripe.filter_slots([&](const Member& member) {
+          return std::ranges::count(search.partner_node_store_ids, member.store_id) > 0;
+        });
+    if (partner_slots.empty()) continue;
+    for (const std::uint32_t paired_slot : replica_slots - partner_slots)
+      search.paired_store_ids.push_back(other_stripe.members[paired_slot].store_id);
+  }
 }
 
 Placer::Target* Placer::find_target(const Search& search,

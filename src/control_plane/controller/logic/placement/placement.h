@@ -133,6 +133,8 @@ class Placer {
   std::optional<StripeRecord> book_third_copy(const VolumeRecord& volume, std::size_t stripe_index,
                                               absl::FunctionRef<bool(const Target&)> is_ready);
   Search start_search(const VolumeRecord& volume, const StripeRecord& stripe, std::uint32_t slot);
+  void add_partners(const VolumeRecord& volume, const StripeRecord& stripe, std::uint32_t slot,
+                    Search& search) const;
   // Returns the best target that `is_eligible` accepts, outside the excluded failure domains.
   Target* find_target(const Search& search, absl::FunctionRef<bool(const Target&)> is_eligible);
   // The same among the host's stores. Returns null if the host is to get a further store.

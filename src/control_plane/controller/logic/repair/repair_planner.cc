@@ -169,11 +169,13 @@ std::vector<VolumeId> RepairPlanner::select_volumes(const Context& context) {
 
 void RepairPlanner::sort_by_priority(const Context& context,
                                      std::vector<VolumeId>& volume_ids) const {
-  std::vector<std::tuple<TimePoint, bool, VolumeId>> ranks;
+  std::vector<std::tuple<TimePoint, std::pair<std::uint32_t, std::uint32_t>, VolumeId>> ranks;
   for (const VolumeId volume_id : volume_ids) {
     const VolumeRecord* volume = context.state.find_volume(volume_id);
-    ranks.emplace_back(stalls_.get_stall_time(volume_id),
-                       volume == nullptr || !has_lost_member(context, *volume), volume_id);
+    ranks.emplace_back(
+        stalls_.get_stall_time(volume_id),
+        volume == nullptr ? std::pair{kSlotCount, kSlotCount} : get_redundancy(context, *volume),
+        volume_id);
   }
   std::ranges::sort(ranks);
   std::ranges::transform(ranks, volume_ids.begin(),

@@ -348,6 +348,20 @@ bool has_lost_member(const Context& context, const VolumeRecord& volume) {
   });
 }
 
+std::pair<std::uint32_t, std::uint32_t> get_redundancy(const Context& context,
+                                                       const VolumeRecord& volume) {
+  std::pair redundancy{kSlotCount, kSlotCount};
+  for (const StripeRecord& stripe : volume.stripes) {
+    const SlotSet slots = stripe.filter_slots([&](const Member& member) {
+      return get_member_urgency(context, member) != Urgency::kLoss;
+    });
+    if (slots == stripe.get_layout().get_members()) continue;
+    redundancy =
+        std::min(redundancy, {(slots & stripe.get_layout().get_replicas()).size(), slots.size()});
+  }
+  return redundancy;
+}
+
 std::optional<VolumeRecord> update_candidates(const Context& context, const VolumeRecord& volume,
                                               Placer& placer, const CandidateStalls& stalls) {
   std::optional<VolumeRecord> changed;

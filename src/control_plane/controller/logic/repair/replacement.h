@@ -22,6 +22,10 @@ Urgency get_member_urgency(const Context& context, const Member& member);
 bool can_replace(const Context& context, const StripeRecord& stripe, std::uint32_t slot);
 
 bool has_lost_member(const Context& context, const VolumeRecord& volume);
+// Returns the fewest replicas, and then members, that any stripe with a lost member has left. Lower
+// is more urgent. Both are above their range if no member is lost.
+std::pair<std::uint32_t, std::uint32_t> get_redundancy(const Context& context,
+                                                       const VolumeRecord& volume);
 
 // What StallTracker knows about the candidates of one volume.
 struct CandidateStalls {

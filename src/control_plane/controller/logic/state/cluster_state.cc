@@ -729,6 +729,13 @@ void ClusterState::index_stripe(const VolumeRecord& volume, std::uint32_t stripe
   visit_members(stripe, index_member);
   if (const auto& replaced = stripe.replaced_member)
     index_member(replaced->member, replaced->replaced_slot);
+  const SlotSet replica_slots = volume.is_reader ? SlotSet{} : stripe.get_layout().get_replicas();
+  for (const std::uint32_t slot : replica_slots) {
+    for (const std::uint32_t other_slot : replica_slots.without(slot)) {
+      adjust_count(stores_[stripe.members[slot].store_id].partner_counts,
+                   stripe.members[other_slot].store_id, 1, is_added);
+    }
+  }
   book_stripe(volume, stripe_index, is_added);
   family_index_.index_stripe(volume, stripe_index, is_added);
   host_index_.index_stripe(volume, stripe_index, is_added);

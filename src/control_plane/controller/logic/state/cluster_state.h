@@ -61,6 +61,8 @@ struct StoreEntry {
   // Replicas that are being copied to and from the store.
   std::uint32_t incoming_rebuild_count = 0;
   std::uint32_t outgoing_rebuild_count = 0;
+  // By other store: the stripes that have a replica on both.
+  absl::flat_hash_map<StoreId, std::uint64_t> partner_counts;
   std::uint64_t sync_bytes_per_second = 0;  // What it has pulled over its last few heartbeats.
   // The last heartbeats that showed a pull by the store, a pull from it, and its return.
   TimePoint pull_time = kImmediately;
