@@ -93,7 +93,7 @@ def test_volume_that_has_lost_both_replicas_never_reads_as_zeros(start_cluster):
 
 
 def test_one_node_alone_acknowledges_no_write(start_cluster):
-    cluster = start_cluster(media="ram")
+    cluster = start_cluster(media="ram", nodes=3)  # A fourth node would get a new witness.
     disk = create_filled_volume(cluster)
     _, replica, witness = cluster.get_stripe_nodes("data")
     for node in replica, witness:

@@ -88,7 +88,8 @@ def test_tenant_keeps_the_io_of_renamed_and_deleted_volumes_and_of_snapshots(sta
     cluster.run_dev("start", "controller-0")
     assert cluster.query_json("usage", "tenants") == [{
         "name": "default", "volume_count": 0, "size_bytes": 0, "reservation_iops": 0,
-        "allocated_bytes": 0, "io": tenant["io"]}]
+        "allocated_bytes": 0, "io": tenant["io"], "three_copy_size_bytes": 0,
+        "three_copy_allocated_bytes": 0}]
 
 
 def test_snapshots_from_before_a_rollback_count_until_they_are_deleted(start_cluster):
