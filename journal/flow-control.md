@@ -48,7 +48,7 @@ Counting a resumed shard as late blocked hedges to it, and a read waited 40 ms. 
 
 - **An outage of the client's link above 3 s left a member.** Connections become unreachable one by one, and the stripe failed
   over from the first to two that were only late. It now waits for those, and reports itself unavailable. At the outage's end,
-  the member that answers last gets its rounds like any other. Two tests had relied on that failover.
+  the member that answers last gets its rounds like any other. Four tests had relied on that failover.
 - **A stall above 100 ms moved connections to TCP,** if that path answered first. Its answer also made the held UDP answers
   replays. TCP must now answer a second probe.
 

@@ -21,8 +21,8 @@ def reflect_packets(descriptor: int) -> None:
 
 
 @contextlib.contextmanager
-def divert_ports(number: int, ports: list[str]) -> Iterator[int]:
-    """Sends the loopback packets from and to `ports` through a process, and yields its pid.
+def divert_ports(number: int, udp_ports: list[str], tcp_ports: list[str]) -> Iterator[int]:
+    """Sends the loopback packets from and to these ports through a process, and yields its pid.
 
     They wait while that process is stopped. Links that exist together need different `number`s.
     """
@@ -37,17 +37,18 @@ def divert_ports(number: int, ports: list[str]) -> Iterator[int]:
             f"link set {name} up mtu {PACKET_BYTES_MAX} txqueuelen {QUEUE_PACKET_COUNT}\n"
             f"route add 127.0.0.1 dev {name} table {number}\n"
             f"rule add pref {number} fwmark {number} lookup {number}\n"))
-        stack.callback(subprocess.run, ["ip", "rule", "del", "pref", str(number)], check=True)
+        stack.callback(subprocess.check_call, ["ip", "rule", "del", "pref", str(number)])
         reflector = multiprocessing.Process(target=reflect_packets, args=(descriptor,))
         reflector.start()
         stack.callback(reflector.join)
         stack.callback(reflector.kill)
-        rules = [f"meta l4proto {{ tcp, udp }} th {field} {{ {','.join(ports)} }} "
-                 f"meta mark set {number}" for field in ("sport", "dport")]
+        rules = [f"{protocol} {field} {{ {','.join(ports)} }} meta mark set {number}"
+                 for protocol, ports in (("udp", udp_ports), ("tcp", tcp_ports))
+                 for field in ("sport", "dport")]
         subprocess.run(["nft", "-f", "-"], text=True, check=True, input="\n".join(
             [f"table ip {name} {{", "chain output {", "type route hook output priority -150",
              *rules, "}", "}"]))
-        stack.callback(subprocess.run, ["nft", f"delete table ip {name}"], check=True)
+        stack.callback(subprocess.check_call, ["nft", f"delete table ip {name}"])
         assert reflector.pid is not None
         yield reflector.pid
 
@@ -58,9 +59,6 @@ def allow_diversions() -> None:
                    input="rule add pref 1000 lookup local\nrule del pref 0\n")
 
 
-def list_ports(pid: int, peer_ports: set[str]) -> list[str]:
-    """Returns the UDP ports of a process, and those of its TCP connections to `peer_ports`."""
-    rows = [line.split() for line in subprocess.check_output(["ss", "-Hautnp"], text=True)
-            .splitlines() if f"pid={pid}," in line]
-    return [row[4].rpartition(":")[2] for row in rows
-            if row[0] == "udp" or row[5].rpartition(":")[2] in peer_ports]
+def list_udp_ports(pid: int) -> list[str]:
+    lines = subprocess.check_output(["ss", "-Haunp"], text=True).splitlines()
+    return [line.split()[3].rpartition(":")[2] for line in lines if f"pid={pid}," in line]

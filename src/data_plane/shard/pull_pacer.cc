@@ -33,7 +33,8 @@ void PullPacer::enqueue(Pull& pull, std::uint32_t block_count) {
 
 // A bulk pull can wait long for the network's window, so it counts only once it has arrived.
 void PullPacer::record_reply(Pull& pull) {
-  if (pull.source_ != nullptr && !pull.is_reserved_)
+  if (pull.source_ == nullptr) return;
+  if (!pull.is_reserved_)
     reservation_meter_.record_request(pull.paced_block_count_, busy_start_, timers_.get_time());
   end_reservation(pull);
 }
