@@ -108,8 +108,8 @@ void BacklogLimit::detect_standing_queue(const Completion& completion, std::uint
   const Duration core_allowance = core_stalls_.get_duration(now);
   const Duration allowance = std::max(stalls_.get_duration(now), core_allowance);
   standing_time_ = now - start_time - times.failover - media_time_ - path_time_;
-  // A refusal would not shorten the wait for a core that runs rarely.
-  if (core_allowance > kLatencyTarget)
+  // While the core itself lacks CPU time, its own queue says nothing about the shards.
+  if (core_allowance > kLatencyTarget / 10)
     standing_time_ = std::min(standing_time_, times.shard_queue + times.network - path_time_);
   const bool is_drained = request_count < kDrainedRequestCount;
   if (is_drained && standing_time_ <= kLatencyTarget) standing_queue_end_ = kImmediately;
