@@ -150,6 +150,7 @@ of its time; the [manual](../README.md#documentation) describes the present.
 - [Grouping the sources by plane](source-layout.md)
 - [The development cluster](development-cluster.md)
 - [Maintenance of a node](maintenance.md)
+- [Feature levels](feature-levels.md)
 - [When the next restart is safe](health-check.md)
 - [Metrics, and deciding when a promise is missed](monitoring.md)
 - [What `50gb` means](size-units.md)

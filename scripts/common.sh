@@ -32,3 +32,13 @@ configure_build() {
   cmake -S . -B "$build_directory" -G Ninja --log-level=WARNING -DKEEL_SANITIZERS="$sanitizers" \
     -DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold "$@"
 }
+
+# Replaces the directory $1 with a copy of the repository's files.
+copy_source_tree() {
+  rm -rf "$1"
+  mkdir -p "$1"
+  # tar fails if a directory changes while it reads it, as linters and tests do with their caches.
+  find . \( -path './build*' -o -path ./.git -o -name '.*cache' -o -name __pycache__ \) -prune \
+    -o ! -type d -print0 |
+    tar --create --null --files-from=- | tar --extract --directory "$1"
+}

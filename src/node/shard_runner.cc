@@ -93,7 +93,7 @@ void ShardRunner::apply_directive(const api::StoreDirective& directive,
   if (shard_ == nullptr && !directive.may_start_serving) return;
 
   if (shard_ == nullptr) start_serving(directive);
-  store_->set_feature_level(directive.feature_level);
+  shard_->set_feature_level(directive.feature_level);
   shard_->set_recovery_budget(directive.recovery_budget);
   recovery_budget_ = directive.recovery_budget;
   shard_->set_witness_space(directive.witness_space_bytes);

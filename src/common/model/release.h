@@ -8,7 +8,7 @@
 namespace keel {
 
 // Selects the wire, record and store formats of a cluster. Only `keel cluster upgrade` raises it.
-using FeatureLevel = std::uint16_t;
+using FeatureLevel = std::uint8_t;
 
 inline constexpr FeatureLevel kFirstFeatureLevel = 1;
 

@@ -21,7 +21,7 @@ void check_protocol_version(std::string_view peer, std::uint64_t protocol_versio
 void log_version_mismatch(const Endpoint& shard, const rpc::Offer& offer) {
   logging::log_error(
       "a shard shares no wire protocol version or feature level with this program, and counts as "
-      "down; run the same release of Keel on both",
+      "down; see the upgrade steps in CHANGELOG.md",
       {{"endpoint", to_string(shard)},
        {"protocol_version", offer.versions.highest},
        {"supported_version", wire::kProtocolVersion},

@@ -47,6 +47,7 @@ void Session::send_reply(wire::FrameHeader header, wire::Result result,
                          const wire::ShardTimes& times) {
   if (connection == nullptr) return;
   header.result = result;
+  header.feature_level = context.feature_level;
   header.shard_times = times;
   header.credit_window = context.members.get_credit_window();
   header.shard_times.backlog_block_count =

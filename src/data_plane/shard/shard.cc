@@ -105,6 +105,11 @@ class PollingShard final : public Shard {
     queried_volume_ids_ = std::move(volume_ids);
   }
 
+  void set_feature_level(FeatureLevel level) override {
+    context_.feature_level = level;
+    context_.store.set_feature_level(level);
+  }
+
   void set_witness_space(std::uint64_t size_bytes) override {
     context_.members.set_witness_space(size_bytes);
   }

@@ -49,6 +49,8 @@ class Shard : public io::Poller {
   // Ignores a lease that is not the newest of a volume here.
   virtual void restrict_lease(const qos::LeaseRestriction& lease) = 0;
 
+  // Passes the cluster's level to the store and to the clients.
+  virtual void set_feature_level(FeatureLevel level) = 0;
   virtual void set_recovery_budget(const RecoveryBudget& budget) = 0;
   // Bounds what all witnesses together hold above their quotas, so that they cannot take the space
   // that is booked for replicas. Beyond it, the witnesses that are above their quota are full.

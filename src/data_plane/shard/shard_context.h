@@ -91,6 +91,7 @@ struct ShardContext {
   Dispatcher dispatcher;
   MemberTable members;
   transport::ConnectionPool peer_pool;
+  FeatureLevel feature_level = kFirstFeatureLevel;
   qos::Flow recovery_flow;
   PullAdmission pull_admission{timers};
   PullPacer pull_pacer{timers};

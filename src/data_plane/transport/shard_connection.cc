@@ -80,6 +80,7 @@ void ShardConnection::on_reply(const rpc::Message& reply) {
   const auto frame = parse_frame(reply);
   if (!frame) return rpc.report_violation();
   backlog_block_count_ = frame->header.shard_times.backlog_block_count;
+  cluster_level_ = frame->header.feature_level;
   backlog_expiry_ = pool_.get_timers().get_time() + kBacklogLifetime;
   // The replies to a channel that has been closed or reset are dropped.
   const auto entry = channels_by_id_.find(frame->header.channel_id);

@@ -18,6 +18,10 @@ class ShardConnection final : private rpc::ConnectionObserver {
   std::uint32_t register_channel(Channel& channel);
   void unregister_channel(std::uint32_t channel_id) { channels_by_id_.erase(channel_id); }
 
+  // Returns the level whose formats a request may have.
+  FeatureLevel get_feature_level() const {
+    return std::min<unsigned>(cluster_level_, rpc.get_agreement().level);
+  }
   bool is_unreachable() const { return is_unreachable_; }
   // A FailureDetector has found that the present silence is the shard's, and not this host's.
   void record_stall() { stall_start_ = rpc.get_late_since(); }
@@ -52,6 +56,7 @@ class ShardConnection final : private rpc::ConnectionObserver {
   TimePoint stall_start_ = kNever;
   std::array<TimePoint, 2> stall_ends_{kImmediately, kImmediately};  // The latest is last.
   std::uint16_t server_status_ = 0;
+  FeatureLevel cluster_level_ = kFirstFeatureLevel;
   bool is_unreachable_ = false;
   bool has_reported_version_ = false;
   Timer unreachable_timer_;

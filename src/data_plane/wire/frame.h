@@ -10,6 +10,7 @@
 #include "common/base/geometry.h"
 #include "common/base/ids.h"
 #include "common/base/time.h"
+#include "common/model/release.h"
 #include "data_plane/qos/priority.h"
 #include "data_plane/qos/service.h"
 
@@ -115,8 +116,11 @@ inline std::uint32_t to_microseconds(Duration duration) {
 
 struct FrameHeader {
   MessageType type{};
-  // 1 if the request is within a reservation, so that it and its reply skip the network's window.
-  std::uint8_t is_reserved = 0;
+  union {
+    // 1 if the request is within a reservation, so that it and its reply skip the network's window.
+    std::uint8_t is_reserved = 0;
+    FeatureLevel feature_level;  // Replies: the cluster's, as far as the shard knows.
+  };
   // The receiver sets it from the rpc::Urgency of the request's message, which the reply repeats.
   std::uint8_t is_prompt = 0;
   std::uint8_t padding = 0;

@@ -29,7 +29,7 @@ void add_restore_rows(const api::RestoreStatus& restore, std::vector<Row>& rows)
 }
 
 void add_release_rows(const api::ClusterStatus& status, std::vector<Row>& rows) {
-  FeatureLevel common_level = status.releases.empty() ? 0 : UINT16_MAX;
+  FeatureLevel common_level = status.releases.empty() ? 0 : UINT8_MAX;
   for (const api::ReleaseCount& count : status.releases) {
     common_level = std::min(common_level, count.release.highest_level);
     rows.push_back({"Version:", fmt::format("{} ({} controllers, {} nodes, {} holders)",
@@ -51,7 +51,7 @@ void add_upgrade_command(CLI::App& group) {
         if (format == Format::kJson) return print_control_json(result);
         fmt::print("The cluster has feature level {}.\n", result.feature_level);
       });
-  add_integer_option(command, "--level", request->feature_level, kFirstFeatureLevel, UINT16_MAX,
+  add_integer_option(command, "--level", request->feature_level, kFirstFeatureLevel, UINT8_MAX,
                      "The level; by default the highest that any daemon supports");
   command.add_flag("--ignore-down", request->ignores_down_daemons,
                    "Do not wait for nodes and controllers that are down");
