@@ -36,6 +36,8 @@ struct VolumeSize {
   StripeLayout layout;
 };
 
+// Packets use the same functions, with a shorter nonce than the 16 bytes of a block's tweak.
+thread_local gcry_cipher_hd_t block_cipher_handle;
 thread_local std::uint64_t current_volume_block;
 thread_local std::array<std::byte, kBlockBytes> discarded_block;
 
@@ -89,6 +91,7 @@ std::unique_ptr<io::Device> open_aged_device(reactor::Reactor& reactor,
 }
 
 gcry_error_t record_tweak(gcry_cipher_hd_t handle, const void* tweak, std::size_t size_bytes) {
+  block_cipher_handle = size_bytes == 16 ? handle : nullptr;
   std::memcpy(&current_volume_block, tweak, sizeof(current_volume_block));
   return set_real_tweak(handle, tweak, size_bytes);
 }
@@ -96,6 +99,8 @@ gcry_error_t record_tweak(gcry_cipher_hd_t handle, const void* tweak, std::size_
 // Both take the cipher's time, but pass on plaintext, which the device can compress.
 gcry_error_t discard_encryption(gcry_cipher_hd_t handle, void* output, std::size_t output_bytes,
                                 const void* input, std::size_t input_bytes) {
+  if (handle != block_cipher_handle)
+    return encrypt_block(handle, output, output_bytes, input, input_bytes);
   const gcry_error_t error =
       encrypt_block(handle, discarded_block.data(), kBlockBytes, input, input_bytes);
   std::memmove(output, input, output_bytes);
@@ -106,6 +111,8 @@ gcry_error_t discard_encryption(gcry_cipher_hd_t handle, void* output, std::size
 // first write. It rejects any other aged block.
 gcry_error_t discard_decryption(gcry_cipher_hd_t handle, void* output, std::size_t output_bytes,
                                 const void* input, std::size_t input_bytes) {
+  if (handle != block_cipher_handle)
+    return decrypt_block(handle, output, output_bytes, input, input_bytes);
   const gcry_error_t error =
       decrypt_block(handle, discarded_block.data(), kBlockBytes, input, input_bytes);
   if (is_aged_block({static_cast<const std::byte*>(input), input_bytes}, current_volume_block)) {
