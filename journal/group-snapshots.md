@@ -66,3 +66,43 @@ holder at a barrier would have polled for ever.
 
 The simulator's histories now share one clock, and a group must be explained by one power loss of all hosts. A write counts as
 done at its acknowledgment or at the first read that returns it, which also made the check of single snapshots stricter.
+
+| Mutation | Detected by |
+|---|---|
+| Nothing is withheld | Seed 148 |
+| Only writes are withheld | Seed 734, through the stricter check |
+| A holder releases without waiting for the others' markers | Seed 364 |
+| A timeout counts as a release; the barrier precedes the takeover; a restore keeps a pending group | A scripted schedule each |
+
+Of 2,000 seeds, 181 check a complete group and 222 have a failed one.
+
+PostgreSQL recovered from 100 of 100 groups in each of two runs, before and after the change of the transport. It recovered from
+26 and 25 of 30 pairs of separate snapshots. The other pairs lacked their checkpoint record, or failed `pg_amcheck`, which is worse because
+that database starts.
+
+The first long fault run ended in a drain that waited for six orphans, after two restores without logs. Their size and count
+fit the reader of a group's snapshot, which the new workload detaches just before a restore. That case is documented, so the
+workload now waits until the nodes have deleted its readers. The same seed then passed 92 faults, with 44 complete
+and 4 failed groups.
+
+## The pause
+
+`bench/snapshots` takes 50 groups in a row, with 1,000 writes a second to each volume. The guest was busy with compilers, and
+no run had pinned threads. Each cell has the median and the maximum in ms: first of the longest pause of each group, and then
+of the longest write beside each `create-group`, and beside each read-only `show-group`, which is a third to two thirds as long.
+
+| CPUs | 2 volumes, 2 agents | 32 volumes, 1 agent | 32 volumes, 2 agents |
+|---|---|---|---|
+| 4 reserved | 1.1, 2.2; 3.2, 9.1; 2.7, 6.5 | 0.28, 0.99; 15, 32; 10, 25 | 2.5, **17**; 24, 50; 14, 31 |
+| 7 reserved | 0.97, 3.1; 2.3, 11; 2.0, 6.5 | 0.27, 1.7; 10, 27; 7.3, 18 | 1.2, **15**; 16, 34; 9.6, 24 |
+| 7 shared, real-time priority | 0.99, 1.8; 0.85, 2.1; 0.54, 2.1 | 0.23, 0.58; 9.0, 88; 1.7, 88 | 1.2, 4.3; 13, 55; 6.3, 57 |
+| 24 shared, real-time priority | | 0.23, 0.38; 9.9, 57; 2.1, 44 | 0.85, 1.6; 2.4, 20; 0.85, 20 |
+| The same, with 2 cores in the agent | | 0.25, 0.45; 3.6, 42; 0.88, 42 | |
+
+The pause is a fifth of a millisecond inside one process, and about one across processes. Its maxima of 15 and 17 ms vanish with
+real-time priority, so they are probably waits for a CPU.
+
+The longest write with 32 volumes is not the pause. One agent core was 98% busy with that load, so it recovers slowly from any
+delay, and a second core or agent lowers the median from 9.9 to 3.6 or 2.4 ms. The maxima of 20 to 88 ms also occur beside the
+read-only command, and **their cause was not found**. Candidates are stalls of the guest, the growth of `ram` media, and the
+checkpoints that 32 volumes start after every fourth snapshot. A run with pinned threads on a quiet machine would separate them.

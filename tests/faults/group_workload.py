@@ -129,10 +129,20 @@ class GroupWorkload:
     def has_predecessor(self):
         return False
 
+    def wait_until_readers_are_deleted(self):
+        """A restore without logs finds the members of a just detached snapshot as orphans."""
+        status = wait_until(lambda: self.cluster.try_keel("cluster", "status", "--json").stdout,
+                            "a controller answers")
+        wait_until(lambda: all(
+            store["heartbeat"]["reconciled_revision"] >= json.loads(status)["revision"]
+            for node in self.query_json("node", "list") for store in node["stores"]),
+            "every store has the current member list")
+
     @contextlib.contextmanager
     def suspend_for_restore(self):
         """Yields the number of attached volumes. The backup has no group."""
         with self.operation_lock:
+            self.wait_until_readers_are_deleted()
             yield len([self.attach_volume(host) for host in range(len(WRITTEN_NAMES))])
             with check_promise(Promise.GROUPS):
                 assert not self.list_groups(), "the restore has a group that the backup lacks"

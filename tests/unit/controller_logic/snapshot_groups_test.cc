@@ -258,7 +258,7 @@ TEST_F(SnapshotGroupTest, PagesHaveEachGroupOnce) {
   while (volume_names.size() < 8) add_volume(std::to_string(volume_names.size()));
   for (int index = 0; index < 200; ++index) {
     take_group(std::to_string(index));
-    std::ranges::rotate(volume_names, volume_names.begin() + 1);
+    std::rotate(volume_names.begin(), volume_names.begin() + 1, volume_names.end());
   }
   const api::SnapshotGroupPage first = list_group_page(get_context(), {}, "");
   const api::SnapshotGroupPage second =
