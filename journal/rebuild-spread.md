@@ -49,8 +49,9 @@ with one loss precede three copies with one, and a lost replica precedes a lost 
 ## Calibration
 
 The model assumes that a copy runs at its limit. On a real cluster of six nodes (`ram` media, the `nvme` profile, blocking shards, a machine at a
-load of about 80), a replica of 512 MiB was wiped three times. With a limit of 256 MiB/s the model gives 2.0 s. The copies took 2.2, 2.6 and 3.0 s
-from the candidate to the swap, as seen by a polling client, and the candidate came 0.6 s after the node was stopped. Nothing of the size of a real disk
+load of about 80), a replica of 512 MiB was wiped three times. At the model's limit of 61 MB/s, which gives 8.7 s, each copy took 9.4 s from the candidate to the swap, as
+seen by a polling client. At 256 MiB/s they took 2.2 to 3.0 s in place of 2.0. The candidate came at most 0.6 s after the node was stopped.
+Nothing of the size of a real disk
 was copied, and on a saturated shard a copy falls to its reservation, a fifth of the limit.
 
 ## Not changed

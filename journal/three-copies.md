@@ -96,6 +96,10 @@ machine's 32 cores at a load of about 40, so only the medians mean anything, and
 With blocking shards, each further member adds a wake-up. The measurement has to be repeated with polling shards on a quiet machine.
 Alternating phases were tried first, and gave ratios from 1.1 to 3.2, so the scenario runs both volumes at the same time.
 
+On the rpc transport, at a load of 70, three runs gave 334, 375 and 261 µs against 285, 322 and 218: ratios of 1.17, 1.16 and 1.20. Nothing was
+changed for that. `bench/main-job --copies 3` ran to its end there with two nodes killed together, but its generator was up to 20 ms late, so it says
+nothing about the budgets.
+
 ## The risk of loss
 
 With 3,200 disks that fail independently at a rate of 1% a year, 32 are lost a year, and each leaves its stripes exposed for 68 minutes.
@@ -114,7 +118,7 @@ Correlated failures dominate both. The loss of 4 of 400 nodes at once destroys 2
 
 ## What remains
 
-- The million seeds, and the independent promise check with pairs of faults under load.
+- The million seeds, the independent promise check with pairs of faults under load, and `bench/main-job --copies 3` on a quiet machine.
 - One member of a stripe at a time may be in maintenance, and a drain waits while another member is down. Two would be safe.
 - A stripe rebuilds two lost replicas one after the other. The controller assumes that the first intact replica is the source, while the
   holder takes the first in its quorum, so `rebuilds_per_store` may count a copy at the wrong source.
