@@ -70,4 +70,6 @@ if the rest is zero, which its checker now allows for.
 - **Listing** 200,000 leaves a second is all that the device's 16 channels can read. Reading ahead into the next interior pages gave 81,000, and loading four of those ahead 145,000.
 - **At 15,000 GiB and 92% full,** a restart took 4.3 s and the memory 1,018 MiB a TiB, so neither grew faster than the data. The backlogs shrink with the free space, so a lone write
   took 3.05 blocks and 7.4 µs, and batches reached 92,000 a second. Part of that is the generated backlogs shrinking to their target.
+- **Zeroing an empty TiB** with `qemu-img convert -n` still takes 12.7 s on a busy machine, and uses no space. Each of its requests
+  commits on every stripe. The holder would have to remember which ranges are empty. With `--target-is-zero` it takes 0.03 s.
 - **Deleting all snapshots** raised the p99 of lone reads from 376 to 496 µs. An earlier run on a machine with a load of 55 had 4.4 ms, which was not explained; huge-page faults may be the cause.
