@@ -97,6 +97,17 @@ TEST_F(AdditionTest, TakeoverFindsTheWritesOfAHolderWithoutTheAnswer) {
   EXPECT_EQ(read(second, kX), x2);
 }
 
+// The controller gives both former replicas up, but they still serve the first holder.
+TEST_F(AdditionTest, NoMajorityAvoidsBothFormerReplicasBeforeTheHolderHasTheAnswer) {
+  convert_without_answer(3, Probe::kCopyAdded);
+  for (const SimulatedNode* node : {&a_, &b_}) {
+    for (const HostId host : {h2_.get_host(), kControllerHost}) partition(host, node->get_host());
+  }
+  const LeaseSession& second = start_attach(h2_);
+  cluster_.run_for(cluster_.get_options().policy.replacement_timeout + 20s);
+  EXPECT_LT(volume_.history.get_serving_epoch(), second.get_epoch());
+}
+
 // The unknown holder keeps the three members that two copies would not need.
 TEST_F(AdditionTest, RestoreOfAnEarlierBackupFindsThreeCopies) {
   const ControlPlane::Backup backup = cluster_.get_control_plane().take_backup();
@@ -118,9 +129,11 @@ TEST_F(RemovalTest, HolderWithoutTheAnswerAcknowledgesNoWriteWithTheLeavingMembe
 
 TEST_F(RemovalTest, HolderWithoutTheAnswerConfirmsNoReadWithTheLeavingMembers) {
   take_over_beside_leaving_members();
-  const PendingOutcome outcome = start_request(first_, Operation::kRead, kX);
+  // The replicas take turns, and one of them is unreachable.
+  const std::array outcomes{start_request(first_, Operation::kRead, kX),
+                            start_request(first_, Operation::kRead, kX)};
   cluster_.run_for(10s);
-  EXPECT_FALSE(outcome->has_value());
+  for (const PendingOutcome& outcome : outcomes) EXPECT_FALSE(outcome->has_value());
 }
 
 TEST_F(RemovalTest, HolderWithoutTheAnswerSurvivesOneFailure) {

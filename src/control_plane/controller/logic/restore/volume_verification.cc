@@ -1,7 +1,7 @@
 #include "control_plane/controller/logic/restore/volume_verification.h"
 
 #include <deque>
-#include <ranges>
+#include <set>
 #include <tuple>
 
 #include "control_plane/controller/logic/leases/attachments.h"
@@ -165,13 +165,11 @@ bool may_have_three_copies(const ClusterState& state, const Orphans& found) {
 
 // Without a logged target, a conversion that has started continues to three copies.
 void verify_copy_count(VolumeRecord& volume) {
-  const auto [fewest, most] =
-      std::ranges::minmax(volume.stripes | std::views::transform([](const StripeRecord& stripe) {
-                            return stripe.get_layout().get_copy_count();
-                          }));
-  const std::uint32_t copy_count = volume.pending_copy_count.value_or(most);
-  volume.pending_copy_count = copy_count;
-  if (fewest == copy_count && most == copy_count) volume.pending_copy_count.reset();
+  std::set<std::uint32_t> copy_counts;
+  for (const StripeRecord& stripe : volume.stripes)
+    copy_counts.insert(stripe.get_layout().get_copy_count());
+  volume.pending_copy_count = volume.pending_copy_count.value_or(*copy_counts.rbegin());
+  if (copy_counts == std::set{*volume.pending_copy_count}) volume.pending_copy_count.reset();
 }
 
 // `found` may include candidates, and former members whose nodes missed their deletion.
