@@ -52,6 +52,12 @@ Counting a resumed shard as late blocked hedges to it, and a read waited 40 ms. 
 - **A stall above 100 ms moved connections to TCP,** if that path answered first. Its answer also made the held UDP answers
   replays. TCP must now answer a second probe.
 
+`bench/slow-machines` does the same to real processes; [its figures](../docs/performance.md#failing-and-slow-nodes) are from a machine with
+a load of 75. Its first version stalled only the client's UDP port, and measured a p99 of 146 ms: the client moved to TCP.
+With nine clients on one starved thread, 0.5 to 17% of the requests got `busy`, as in any overload. With a thread each, up to
+0.25% still did, behind queues of 70 to 800 ms. A core's own queue now counts for nothing while it misses deadlines by 250 µs or more.
+The next run had no `busy`, which one run on such a machine does not prove.
+
 ## `busy`
 **Latency and stalls.** A queue moves steadily, so the time for which one request stays the oldest is a stall, whoever has
 caused it. That one signal replaces the accounting of poll gaps and the rule for jumps. A path that becomes longer starts
@@ -62,6 +68,9 @@ with such a stall, which thus raises the path's time; any quicker request lowers
 | The lowest network time of any request | Requests of 1 MiB on a slow link made it 340 ms, and accepted ones waited 1.3 s |
 | That of requests that found at most 8 others | On a link of 5 MB/s, those 8 are a queue of 45 ms. Detection lapsed, and requests waited 0.5 s |
 | The connection's base round trip above the reservation; stalls within it (chosen) | Both pass. The first alone would never rise on a connection without bulk traffic |
+
+Behind a real round trip of 20 ms, one run in three had 564 refusals at a p99 of 35 ms. The probable cause is a write that a view
+change completed: its network time is zero, which became the path's. Such samples are now left out.
 
 Time in the media is no stall. Slow shards complete requests in batches 8 ms apart, which excused 32 ms and let one wait 58.
 

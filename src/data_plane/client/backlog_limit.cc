@@ -68,7 +68,9 @@ void BacklogLimit::record_completion(const Completion& completion, std::uint32_t
   const RequestTimes& times = completion.times;
   media_time_ = std::max(times.media, media_time_ - media_time_ / 16);
   base_round_trip_ = completion.base_round_trip;
-  path_time_ = std::min(path_time_, times.network);
+  // A request that a view change has completed shows nothing of the path.
+  if (times.failover == Duration{}) path_time_ = std::min(path_time_, times.network);
+  path_time_ = std::max(path_time_, base_round_trip_);
   if (!completion.is_oldest) return;
   update_time_per_block(completion, now);
   detect_standing_queue(completion, request_count, now);
@@ -113,7 +115,8 @@ void BacklogLimit::detect_standing_queue(const Completion& completion, std::uint
     standing_time_ = std::min(standing_time_, times.shard_queue + times.network - path_time_);
   const bool is_drained = request_count < kDrainedRequestCount;
   if (is_drained && standing_time_ <= kLatencyTarget) standing_queue_end_ = kImmediately;
-  if (is_drained || standing_time_ <= std::max(kLatencyTarget, allowance)) {
+  // A request may wait for a whole round trip of one that it overlaps.
+  if (is_drained || standing_time_ <= std::max({kLatencyTarget, allowance, path_time_})) {
     late_time_ = kNever;
     return;
   }

@@ -301,6 +301,21 @@ TEST(BusyTest, VolumeAboveItsReservationStillGetsItAtAHighLatency) {
   EXPECT_GT(client.get_volume().get_statistics().busy_count, 0);
 }
 
+// A write that a view change completes has spent no time in the network.
+TEST(BusyTest, ViewChangeDoesNotTurnALongPathIntoAQueue) {
+  constexpr std::uint32_t kBacklog = 40;
+  constexpr Duration kRoundTrip = 20ms;
+  const client::StallAllowance core_stalls;
+  client::BacklogLimit limit{core_stalls};
+  TimePoint now{1h};
+  for (std::uint64_t index = 1; index < 4000; ++index, now += kRoundTrip / kBacklog) {
+    RequestTimes times;
+    (index == 1000 ? times.failover : times.network) = kRoundTrip;
+    limit.record_completion({kBacklog, index, now - kRoundTrip, times}, kBacklog, now);
+    ASSERT_FALSE(limit.is_exceeded({kBacklog, kBacklog}, /*is_conforming=*/true, now)) << index;
+  }
+}
+
 TEST(BusyTest, LimitReturnsGraduallyAfterABacklogHasDrained) {
   const client::StallAllowance core_stalls;
   client::BacklogLimit limit{core_stalls};
