@@ -13,9 +13,11 @@ using simulation::Packet;
 
 class RandomSchedule {
  public:
-  explicit RandomSchedule(std::uint64_t seed) : world_(seed), random_(world_.random) {
+  RandomSchedule(std::uint64_t seed, bool is_path_long) : world_(seed), random_(world_.random) {
     options_.mtu_bytes = random_.draw_from<std::size_t>({1280, 1500, 9000});
     world_.network.set_options(options_);
+    // Messages wait to share packets on a long path.
+    if (is_path_long) world_.network.set_host_link(kServerHost, {.delay = kLongRoundTrip});
     for (int index = 0; index < 2; ++index) callers_.emplace_back(core_, echo_.endpoint);
     world_.network.set_packet_filter([this](Packet& packet) { return filter_packet(packet); });
   }
@@ -150,8 +152,12 @@ class RandomSchedule {
 TEST(RandomScheduleTest, RpcPromisesHoldUnderRandomFaults) {
   const char* const count_text = std::getenv("KEEL_RPC_SEED_COUNT");
   const std::uint64_t seed_count = count_text == nullptr ? 60 : std::stoull(count_text);
-  for (std::uint64_t seed = 1; seed <= seed_count; ++seed)
-    ASSERT_THAT(RandomSchedule{seed}.run_steps(), testing::IsEmpty()) << "seed=" << seed;
+  for (std::uint64_t seed = 1; seed <= seed_count; ++seed) {
+    ASSERT_THAT(RandomSchedule(seed, false).run_steps(), testing::IsEmpty()) << "seed=" << seed;
+    if (seed % 3 != 0) continue;
+    ASSERT_THAT(RandomSchedule(seed, true).run_steps(), testing::IsEmpty())
+        << "seed=" << seed << " on a long path";
+  }
 }
 
 }  // namespace
