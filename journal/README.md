@@ -53,9 +53,9 @@ of its time; the [manual](../README.md#documentation) describes the present.
 - [The packet port, and AF_XDP](af-xdp.md)
 - [One transport, and the switch to it](one-transport.md)
 - [Why the tail exploded at half of the peak rate](saturated-shards.md)
-- [One transport, and the plan for the switch to it](one-transport.md)
 - [One delay-based window](congestion-window.md)
 - [Flow control and failure handling over it, and slow machines](flow-control.md)
+- [Bulk transfers and shared packets over it](bulk-transfers.md)
 - [A MAC on every packet](packet-authentication.md)
 - [Batching the connections of backlogged clients](batching.md)
 - [One connection for each shard, not for each volume](shared-connections.md)

@@ -41,5 +41,3 @@ corrected its base.
 - **Windows below one packet,** by pacing, as in Swift. Each busy connection keeps at least 8 KiB in flight, so 100 of
   them on 1 Gbit/s make a queue of 7 ms. It needs a timer on the shard.
 - **Pacing of bursts.** Slow start at 20 ms loses about 1,500 packets once, behind a buffer of half the round trip.
-- **Sharing packets by waiting on a long path.** In the fleet a connection has about 30 requests a second, so a wait that
-  is small beside 3 ms finds no second one. Requests of one poll share packets anyway.

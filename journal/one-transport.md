@@ -84,7 +84,7 @@ in phases of 2 s, three alternating runs on a quiet machine gave:
 | Sequential 1 MiB reads, GiB/s | 5.6, 6.1, 5.4 | 3.4, 3.6, 3.6 | 0.64 |
 | Sequential 1 MiB writes | 2.6, 2.9, 2.3 | 1.8, 1.6, 1.9 | 0.68 |
 
-The switch had to keep 0.9 of these. These runs were not profiled. The ideas at that time, in the order of their promise:
+The switch had to keep 0.9 of these. [A profile](bulk-transfers.md) later refuted most of the ideas of that time. They were, in the order of their promise:
 - Give bulk channels a TCP stream, with one tag for each 64 KiB and blocks sent from their buffers and parsed in place.
   Only the tag is then added: about 3 µs to the 8 to 22 that a transfer costs, or 12 without AVX-512.
 - Let the port send from the messages' buffers, and keep messages of one block in one packet, which saves both copies.

@@ -4,7 +4,7 @@
 A capability's proof authenticated a connection once. After that, anyone who saw the traffic could forge frames, so the
 network had to be trusted. The budget for a lone exchange is about 1 µs on each side, for everything.
 
-## The MAC
+## The first MAC: GMAC
 `experiments/packet_macs.cc`, nanoseconds for one packet with a warm key, on a Zen 5 core:
 
 | | 128 bytes | 1,456 | 4,256 |
@@ -28,6 +28,28 @@ network had to be trusted. The budget for a lone exchange is about 1 µs on each
   architectures compile the same GMAC from libgcrypt, which Keel already needs. Both gave equal tags on x86-64, and a
   test compares the selected one with OpenSSL. Nothing was run on another architecture.
 - Encryption would cost 70 ns more for a block. Blocks are ciphertext already, so only the headers would gain.
+
+## OCB replaces GMAC
+Without AVX-512, OCB [raises the bulk rates by 10 to 20%](bulk-transfers.md#each-change-by-itself).
+`experiments/packet_ciphers.cc`, nanoseconds on Zen 5:
+
+| | 128 bytes | 1,456 | 4,256 |
+|---|---|---|---|
+| ipsec-mb GMAC, with AVX-512; without | 26; 42 | 81; 306 | 196; 822 |
+| libgcrypt OCB, as associated data | 82 | 209 | 465 |
+| **libgcrypt OCB, encrypting** | 82 | 155 | 300 |
+| The rounds of AEGIS-128X2, with a copy | 41 | 76 | 151 |
+
+- Encrypting is the faster use of OCB, because only it has VAES code in libgcrypt 1.10. It also replaces the copy into the
+  packet, and the second library is gone.
+- **It costs lone requests with AVX-512 about 0.3 µs a side.** In `keel_rpc_probe` with 300 connections, medians of five runs,
+  a shard's check went from 0.75 to 1.13 µs, a read from 1.18 to 1.50 and a write from 0.93 to 1.33. The key's state is a
+  separate allocation of 24 cache lines. Without AVX-512, a block saves 0.5 µs against that. CPUs without VAES were not measured.
+- A partial cipher block takes 25 ns. So 32 bytes stay in the clear and not 28, which also leaves whole blocks at an MTU of
+  1,500: 188 ns for such a packet, not 214.
+- RFC 7253 limits a key to 2⁴⁸ blocks, which is a month at 2 GB/s. So the client reconnects before that.
+- AEGIS would be best in every column, and has no expanded key. Neither Debian 12 nor conda-forge packages libaegis, and Keel
+  does not implement ciphers. Use it once a distribution has it.
 
 ## One key, not one for each direction
 An expanded key is 1 KiB, or 16 cache lines, more than twice the rest of a connection's hot state. With the direction in
