@@ -129,14 +129,20 @@ class GroupWorkload:
     def has_predecessor(self):
         return False
 
+    def get_store_generations(self):
+        return {store["heartbeat"]["store_id"]: store["heartbeat"]["generation"]
+                for node in self.query_json("node", "list") for store in node["stores"]}
+
     def wait_until_readers_are_deleted(self):
-        """A restore without logs finds the members of a just detached snapshot as orphans."""
-        status = wait_until(lambda: self.cluster.try_keel("cluster", "status", "--json").stdout,
-                            "a controller answers")
-        wait_until(lambda: all(
-            store["heartbeat"]["reconciled_revision"] >= json.loads(status)["revision"]
-            for node in self.query_json("node", "list") for store in node["stores"]),
-            "every store has the current member list")
+        """A restore without logs finds the members of a just detached snapshot as orphans.
+
+        The answer to a store's next recorded heartbeat has the current member list and the
+        generation after that. `reconciled_revision` stays if the store's members do not change.
+        """
+        initial_generations = self.get_store_generations()
+        wait_until(lambda: all(generation >= initial_generations.get(store_id, 0) + 2
+                               for store_id, generation in self.get_store_generations().items()),
+                   "every store has the current member list")
 
     @contextlib.contextmanager
     def suspend_for_restore(self):
