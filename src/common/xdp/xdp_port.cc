@@ -95,7 +95,8 @@ class XdpPort final : public io::PacketPort, private io::SocketObserver {
     const MacAddress* const mac_address = is_in_burst_ ? nullptr : neighbors_.find(destination);
     frame_ =
         mac_address != nullptr ? socket_.start_frame(headers_bytes_ + bytes_max) : MutableBytes{};
-    if (frame_.empty()) return kernel_port_->start_packet(destination, bytes_max);
+    if (mac_address == nullptr || frame_.empty())
+      return kernel_port_->start_packet(destination, bytes_max);
     destination_ = {destination, *mac_address};
     return frame_.subspan(headers_bytes_);
   }
