@@ -92,3 +92,55 @@ Why AF_XDP has the longer tail was not traced. Its bulk traffic still takes TCP,
 - **The host.** Iterations of over 400 µs, also idle ones, took 3 to 5% of a shard's time, and up to 36 ms each. The quiet run had no request above 55 ms. With stolen time, the same steps overflowed the UDP sockets, and requests took up to 2 s.
 - **Wrong guesses.** No write waited for a store's growth in six traced runs, all on memory that had been touched before. Checkpoint steps take about 1% of a core. They were starved, but the log was full only once.
   The earlier stalls of 0.4 to 0.8 s were not traced. Stolen time on a saturated core gives stalls of that size; growth into untouched memory is not excluded.
+
+## With one transport
+The code before `data_plane/rpc` and after it, with [its changes for saturated shards](saturated-shards.md), ran alternately on a
+32-vCPU Zen 3 guest, three times each. Both had [the trace](experiments/lone-request-variants.patch), and the host stole under 0.1%.
+`bench/fan-in --case limit` had three steps for each column, in kIOPS a core.
+
+| | UDP, before | After | AF_XDP, before | After | With NIC cores |
+|---|---|---|---|---|---|
+| Steps | 30, 35, 40 | 35, 40, 45 | 35, 40, 45 | 50, 55, 60 | 75, 85, 95 |
+| Worst p99 ÷ budget at the first | 0.18, 0.22, 2.8 | 0.21, 0.22, 0.25 | 0.27, 1.3, 1.9 | 3.2, 8.9, 134 | 0.26, 1.3, 2.2 |
+| At the second | 0.28, 1.1, 3.2 | 0.27, 0.52, 11 | 0.18, 0.84, 1.3 | 6.0, 6.8, 367 | 1.4, 2.4, 8.7 |
+| At the third | 1.5, 2.1, 2.4 | 5.7, 26, 29 | 0.33, 0.35, 1.3 | 4.6, 438, 522 | 1.5, 1.9, 4.2 |
+| A shard's µs for a request, second step | 25.0 to 26.1 | 22.0 to 23.1 | 18.1 to 19.5 | 16.5 to 18.5 | 8.5 to 10.2, and 9 to 10 on the NIC core |
+| The same at 40,000 | 23.9 to 24.2 | 22.0 to 23.1 | | | |
+| A client core's µs, second step | 29 to 32 | 26 to 29 | 28 to 32 | 30 to 41 | 30 to 34 |
+| The limit: bare packets, kIOPS | 69 to 84 | 69 to 88 | 112 to 122 | 94 to 116 | 112 to 135 |
+| Target | | 55 | | | 110 |
+
+So UDP gained one or two steps. **A gain on AF_XDP without NIC cores is not shown,** since its steps were chosen too high. On an earlier
+commit, one run kept 0.26 to 0.39 at 50,000 and 55,000, and with NIC cores 0.38 and 1.5 at 85,000. That code lacked OCB, bursts through the
+kernel, and the two conditions on skipped probe answers; which of them, if not the host, made the difference was not measured.
+Past its budget the new transport is worse than the old one: 10 to 60 ms instead of 3 to 6.
+
+Cycle counters around each part, in a shard's µs for a request of two packets:
+
+| | UDP at 42,000 | AF_XDP with NIC cores at 78,000, still with GMAC |
+|---|---|---|
+| Sending: the kernel, with the delivery to the client | 10.5 | 0.1 |
+| Receiving: the kernel, or the ring and the headers | 3.0 | 0.5 |
+| The loop, `ppoll`, the schedulers, completions and checkpoints | 2.7 | 2.1 |
+| Verifying and sealing packets | 1.3 | 1.9 |
+| The rest of rpc, with the copy into the packet | 0.7 | 2.2 |
+| Sessions, settling, dispatch, the map and the reply | 1.8 | 2.2 |
+| A write's checksum, copy and log record | 0.6 | 0.9 |
+| A read's checksum, and the group commit | 0.5 | 0.7 |
+| The `ram` device's copies | 0.6 | 0.7 |
+| Sum | 21.8 | 11.1 |
+
+A client core spends 10.4 of its 26 µs in sending and 4.2 in receiving, so halving its time needs a kernel bypass there too.
+
+**What stands in the way.**
+- **55,000 on UDP** needs 16.5 µs at 90% load, and the kernel takes 13.5. Keel's 8 are flat, and [seven attempts](saturated-shards.md#what-did-not-make-a-request-cheaper)
+  gained at most 0.7. Fewer packets would help: epoch checks are 35% of them.
+- **110,000 on AF_XDP** needs 8.2 µs on every core. The mean is near that with NIC cores, but the slowest core was 82 to 92% busy at 75,000 while
+  the fastest was 56 to 69%. The NIC core itself is full at about 110,000, and the 20 client cores would be at about 160,000.
+- **The main job's p99** was 1,352 µs on UDP and 1,384 on AF_XDP, at 91,000 and 96,000 IOPS a core, in one run each with phases of 5 s. The old transport had
+  1,991 on AF_XDP. *Without* aggressors it is 1,000 to 1,040, while the shards are 12 to 16% busy. Three premium volumes on one client core
+  submit about 30 requests of 2.6 blocks at once, and that core needs 17 to 28 µs for each. So 750 and 500 µs need a cheaper client, not a
+  cheaper shard. The aggressors add 350 µs, more than before on UDP, probably because prompt packets now share a socket's queue with bulk ones.
+- **12 shards reach 0.75 of the rate each of 3** (`--case scale`, one run: 51,700 and 68,600). The 16 client cores that are left were 97% busy, against 24%
+  of 20. So the queues were shorter, 0.9 ms against 2.7, and requests shared fewer packets: 1.78 for each against 1.51. For a packet, a shard took 10.8 µs
+  against 9.7, which is a ratio of 0.89. The case needs more than 32 CPUs to measure only the shards.

@@ -74,7 +74,7 @@ struct NodeConfig {
   config::ClientConfig controller_access;
   MediaKind media = MediaKind::kFile;
   std::optional<media::DeviceProfile> device_profile;
-  // kXdp takes 30% off a shard's time for a lone request in copy mode, and 55% if the NIC or
+  // kXdp takes 20% off a shard's time for a lone request in copy mode, and 55% if the NIC or
   // xdp_transmit_cpu does the sending. It is off because it needs capabilities, a NIC queue and a
   // flow rule, and bypasses the host's firewall. Turn it on if hundreds of clients saturate the
   // shards' cores and the MTU is 9,000. See journal/af-xdp.md.
