@@ -46,7 +46,8 @@ class BarrierClientTest : public testing::Test {
     marked_count_ =
         std::ranges::count(arrivals, BarrierStage::kMarked, &api::BarrierArrival::stage);
     std::vector<wire::BarrierPassage> passages;
-    if (passed_stage_ >= arrivals.front().stage) passages.push_back({kGroupId, passed_stage_});
+    if (passed_stage_ >= std::ranges::min(arrivals, {}, &api::BarrierArrival::stage).stage)
+      passages.push_back({kGroupId, passed_stage_});
     return {200, api::encode_json(passages)};
   }
 
