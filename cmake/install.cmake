@@ -52,7 +52,7 @@ install(TARGETS keel_shared EXPORT keel-config INCLUDES DESTINATION ${CMAKE_INST
 install(DIRECTORY include/keel TYPE INCLUDE)
 install(EXPORT keel-config NAMESPACE keel:: DESTINATION ${package_directory} FILE keelConfig.cmake)
 write_basic_package_version_file(${generated_directory}/keelConfigVersion.cmake
-                                 COMPATIBILITY SameMinorVersion)
+                                 COMPATIBILITY SameMajorVersion)
 install(FILES ${generated_directory}/keelConfigVersion.cmake DESTINATION ${package_directory})
 file(RELATIVE_PATH include_path_from_libdir ${CMAKE_INSTALL_FULL_LIBDIR}
      ${CMAKE_INSTALL_FULL_INCLUDEDIR})
