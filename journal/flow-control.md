@@ -44,13 +44,15 @@ rate had a queue of over a second: more credit made a longer round trip.
 Counting a resumed shard as late blocked hedges to it, and a read waited 40 ms. It now only reports a large backlog.
 
 ## Slow machines
-`SlowMachineTest` stalls the link or the CPU of one of ten clients, or of a node, for half of the time. It found two faults.
+`SlowMachineTest` stalls the link or the CPU of one of ten clients, or of a node, for half of the time. It and real processes found three faults.
 
 - **An outage of the client's link above 3 s left a member.** Connections become unreachable one by one, and the stripe failed
   over from the first to two that were only late. It now waits for those, and reports itself unavailable. At the outage's end,
   the member that answers last gets its rounds like any other. Four tests had relied on that failover.
 - **A stall above 100 ms moved connections to TCP,** if that path answered first. Its answer also made the held UDP answers
   replays. TCP must now answer a second probe.
+- **Stalls of the link replaced healthy witnesses,** 11 to 19 failovers in 15 s. Two members that were late for a moment started the
+  wait for [a new witness](witness-replacement.md), which only a reply to that stripe ended. Any packet now does, and so does a late survivor.
 
 `bench/slow-machines` does the same to real processes; [its figures](../docs/performance.md#failing-and-slow-nodes) are from a machine with
 a load of 75. Its first version stalled only the client's UDP port, and measured a p99 of 146 ms: the client moved to TCP.
@@ -91,6 +93,7 @@ did not grow with the queue, so a growing queue was underestimated.
 | | Why |
 |---|---|
 | A bulk write waits 40 ms for a killed node, where TCP's reset was immediate | A shorter failure timeout would turn every stall of 10 ms into a sync. ICMP's "port unreachable" could end the rounds early; the port does not report it |
+| 16 real nodes behind a round trip of 20 ms, or stalls of up to 200 ms, were measured only on saturated CPUs | The best run had no `busy`, and a p99 of 42 and 242 ms. Others had up to 20% of `busy` and a p99 of seconds. It needs a quiet machine |
 | Twelve importing cores on 1 Gbit/s give a neighbor 5.0 ms | A window below one packet needs pacing |
 | Forty volumes that burst on one core: 21 ms, from 25 | Their 2,560 writes cost that core 7.7 ms, above the budget |
 | A program that sleeps between polls finds a silent node after 6 sleeps, from 19 | Each round takes a poll |

@@ -41,14 +41,17 @@ std::optional<WitnessReplacement::Stall> WitnessReplacement::detect_stall() cons
   return Stall{slots.front(), group_.get_time()};
 }
 
-// Only a reply shows that a member has returned. Its health also improves when a new grant opens
-// its channel again.
+// Only a packet shows that a member has returned, also one for another stripe. Its health improves
+// up to kLate when a new grant opens its channel again.
 bool WitnessReplacement::has_ended(const Stall& stall) const {
   if (group_.get_layout() != kTwoCopies) return true;
   const MemberLink& survivor = group_.get_link(stall.surviving_slot);
   const auto has_returned = [&](const MemberLink& link) {
-    return link.is_reachable() && link.reply_time >= stall.start_time;
+    return link.is_reachable() &&
+           (link.reply_time >= stall.start_time || link.channel.get_health() == Health::kGood);
   };
+  // If the survivor is late too, this host's own link may be stalled.
+  if (!needs_witness_ && survivor.channel.get_health() != Health::kGood) return true;
   return !survivor.is_reachable() || !survivor.is_current ||
          !group_.filter_slots(kTwoCopies.get_members().without(stall.surviving_slot), has_returned)
               .empty();

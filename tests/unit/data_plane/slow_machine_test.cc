@@ -83,6 +83,8 @@ class SlowMachineTest : public testing::Test {
       for (const bool is_stalled : {true, false}) {
         set_stalled(is_stalled);
         cluster_.loop.run_for(random.draw_duration({}, stall_time_max));
+        for (const wire::StripeReport& stripe : volumes_.front().get_volume().get_report().stripes)
+          EXPECT_FALSE(stripe.needs_witness);
       }
     }
     cluster_.loop.run_for(500ms);
