@@ -158,6 +158,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A released host kept writing after a rollback](released-host-writes-after-rollback.md)
 - [A removed node without an online store activated itself](removed-node-reactivates-itself.md)
 - [After a rename, a restart changed the export's name](rename-changes-export-name-at-restart.md)
+- [A rename failed `create-group`, and the group remained](rename-fails-group-that-remains.md)
 - [Renames broke retries](rename-retry-fails.md)
 - [A repair from the witness cost a replica its snapshot](repair-from-witness-skips-snapshot.md)
 - [A repeated detach left a stale replica that counted as clean](repeated-detach-hides-stale-replica.md)
@@ -263,6 +264,7 @@ Each entry is named after the first script or test that showed its bug.
 - [The upgrade from 0.1.0 fenced a volume that had been repaired](upgrade-fences-repaired-volume.md)
 - [A very slow source stalled a shard's other copies](very-slow-source-stalls-other-copies.md)
 - [Waiting attaches blocked every command of the agent](waiting-attaches-block-agent-commands.md)
+- [One host's barrier requests delayed the groups of all others](waiting-barrier-requests-delay-other-groups.md)
 - [A drain without a target blocked the drain of another member](waiting-drain-blocks-other-drain.md)
 - [A drain without a target kept an obsolete move](waiting-drain-keeps-obsolete-move.md)
 - [Tests that had become weaker](weakened-tests.md)

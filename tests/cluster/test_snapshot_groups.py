@@ -5,10 +5,13 @@ import json
 import os
 import signal
 import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from api_client import create_tenant, create_token
+from api_client import ApiClient, create_tenant, create_token
 from conftest import run_cluster
 from dependent_writes import (SLOT_OFFSETS, WriteChain, check_numbers, connect, read_numbers,
                               write_number)
@@ -179,6 +182,45 @@ def test_stopped_holder_delays_no_write_and_its_takeover_fails_the_group(cluster
     for name in "running", "stopped":
         assert cluster.query_json("snapshot", "list", name) == []
     create_group(cluster, "failed", ["running", "stopped"])
+
+
+def test_rename_does_not_fail_the_request_of_a_pending_group(cluster, run_on_second_host):
+    names = ["old-name", "stalled"]
+    create_volumes(cluster, names)
+    run_on_second_host("volume", "attach", "stalled")
+    run_on_second_host.agent_process.send_signal(signal.SIGSTOP)
+    try:
+        with ThreadPoolExecutor(1) as executor:
+            response = executor.submit(ApiClient(cluster).call_api, "post", "/v1/snapshot-groups",
+                                       {"name": "renamed", "volume_names": names})
+            wait_until(lambda: response.done() or list_group_names(cluster, "stalled"),
+                       "the group is pending")
+            cluster.run_keel("volume", "rename", "old-name", "new-name")
+            status, group = response.result()
+    finally:
+        run_on_second_host.agent_process.send_signal(signal.SIGCONT)
+    assert status == 200, group
+    assert group["is_pending"]
+
+
+def test_waiting_barrier_requests_leave_threads_for_other_arrivals(cluster):
+    if any(symbol in KEEL_BINARY.read_bytes() for symbol in (b"__asan", b"__tsan")):
+        pytest.skip("with a sanitizer, the first request can end before the last one starts")
+    route_thread_count, wait_seconds = 64, 0.1
+    client = ApiClient(cluster)
+
+    def is_any_request_answered_without_waiting():
+        start_times = []
+        barrier = threading.Barrier(route_thread_count,
+                                    lambda: start_times.append(time.monotonic()))
+
+        def measure_request(_):
+            body = {"arrivals": [], "wait_us": round(wait_seconds * 1e6)}
+            assert client.call_api("post", "/v1/leases/barrier", body, barrier=barrier) == (200, [])
+            return time.monotonic() - start_times[0]
+        with ThreadPoolExecutor(route_thread_count) as executor:
+            return min(executor.map(measure_request, range(route_thread_count))) < wait_seconds
+    wait_until(is_any_request_answered_without_waiting, "a request gets a thread and does not wait")
 
 
 def test_tokens_reach_only_their_own_groups_and_changes_are_audited(cluster):

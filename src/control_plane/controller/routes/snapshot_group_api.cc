@@ -13,8 +13,9 @@
 namespace keel::controller {
 namespace {
 
-// Each occupies a thread of the server. Further holders poll.
-constexpr std::size_t kWaitingRequestCountMax = 128;
+// Each occupies one of the route's 64 threads (kEtcdThreadCountMax). The other threads keep a new
+// arrival from queueing behind them, and further holders poll.
+constexpr std::size_t kWaitingRequestCountMax = 48;
 
 SnapshotGroupId get_group_id_parameter(const ApiRequest& request) {
   return api::parse_group_id(get_parameter(request, "group_id"));
@@ -61,7 +62,7 @@ void SnapshotGroupApi::collect_metrics(metrics::MetricSet& metrics) const {
 }
 
 std::string SnapshotGroupApi::create_group(const ApiRequest& request) {
-  const auto creation = decode_identified_request<api::CreateSnapshotGroupRequest>(request);
+  auto creation = decode_identified_request<api::CreateSnapshotGroupRequest>(request);
   const std::uint64_t time_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
   api::SnapshotGroupInfo info;
   const auto plan = [&](const Context& context) {
@@ -74,6 +75,9 @@ std::string SnapshotGroupApi::create_group(const ApiRequest& request) {
   };
   execute_plan(request, plan, read, &Database::execute_write);
   if (!info.is_pending) return api::encode_json(info);
+  // A volume can be renamed during the wait.
+  creation.volume_names.clear();
+  creation.volume_ids = info.volume_ids;
   wait_for_snapshot(database_, events_, info.snapshots.front());
   try {
     execute_plan(request, plan, read, &Database::execute_poll);
