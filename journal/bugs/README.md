@@ -41,6 +41,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A volume was confirmed before any backup had its key](creation-precedes-backup.md)
 - [Degraded stripes fail over when the whole network becomes slow](degraded-stripes-fail-over-on-slow-network.md)
 - [A delayed heartbeat gave up a store, and a takeover lost its write](delayed-heartbeat-gives-up-store.md)
+- [A delayed heartbeat undid a shard's activation](delayed-heartbeat-undoes-shard-activation.md)
 - [A dead TCP client's writes replaced its successor's](delayed-tcp-write-replaces-successor.md)
 - [A lease was mistaken for an attachment](delete-attached-volume-during-repair.md)
 - [A deletion dropped the I/O that was still queued](delete-drops-queued-usage.md)

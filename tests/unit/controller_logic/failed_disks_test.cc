@@ -43,6 +43,24 @@ class FailedDiskTest : public PlannerTest {
     });
   }
 
+  // Replaces the shard's store, and returns the heartbeat of the process from before that.
+  api::Heartbeat replace_store() {
+    api::Heartbeat previous = nodes[node_index_];
+    wipe_node(node_index_);
+    return previous;
+  }
+
+  void send_delayed_heartbeat(api::Heartbeat heartbeat) {
+    std::swap(nodes[node_index_], heartbeat);
+    send_heartbeat(node_index_);
+    EXPECT_TRUE(state.get_store(nodes[node_index_].stores.at(0).store_id).is_current);
+    nodes[node_index_] = std::move(heartbeat);
+  }
+
+  NodeState get_shard_state() const {
+    return state.get_store(nodes[node_index_].stores.at(0).store_id).node_state;
+  }
+
   std::size_t node_index_ = 0;
   api::StoreHeartbeat closed_store_;
 };
@@ -120,12 +138,47 @@ TEST_F(FailedDiskTest, NewStoreOfADrainedShardIsDrainedUntilItsActivation) {
   advance_time(5s);
   EXPECT_EQ(open_new_store(), NodeState::kDraining);
   wipe_node(node_index_);
-  EXPECT_EQ(state.get_store(nodes[node_index_].stores[0].store_id).node_state,
-            NodeState::kDraining);
+  EXPECT_EQ(get_shard_state(), NodeState::kDraining);
 
   set_shard_state(NodeState::kActive);
   close_store();
   EXPECT_EQ(open_new_store(), NodeState::kActive);
+}
+
+TEST_F(FailedDiskTest, ActivationAfterADelayedHeartbeatAppliesToTheNewStore) {
+  const api::Heartbeat delayed = replace_store();
+  set_shard_state(NodeState::kDraining);
+  send_delayed_heartbeat(delayed);
+  set_shard_state(NodeState::kActive);
+  send_heartbeat(node_index_);
+  EXPECT_EQ(get_shard_state(), NodeState::kActive);
+}
+
+TEST_F(FailedDiskTest, DrainAfterADelayedHeartbeatAppliesToTheNewStore) {
+  send_delayed_heartbeat(replace_store());
+  set_shard_state(NodeState::kDraining);
+  send_heartbeat(node_index_);
+  EXPECT_EQ(get_shard_state(), NodeState::kDraining);
+}
+
+TEST_F(FailedDiskTest, NewStoreDoesNotInheritAnEndedDrainThroughADelayedHeartbeat) {
+  set_shard_state(NodeState::kDraining);
+  const api::Heartbeat delayed = replace_store();
+  set_shard_state(NodeState::kActive);
+  send_delayed_heartbeat(delayed);
+  wipe_node(node_index_);
+  EXPECT_EQ(get_shard_state(), NodeState::kActive);
+}
+
+TEST_F(FailedDiskTest, ActivationKeepsTheDrainOfAFormerStoreAtAnotherEndpoint) {
+  set_shard_state(NodeState::kDraining);
+  const api::StoreHeartbeat drained_store = nodes[node_index_].stores.at(0);
+  ++nodes[node_index_].stores.at(0).endpoint.port;
+  nodes[node_index_].stores.at(0).store_id = StoreId{random()};
+  send_heartbeat(node_index_);
+  set_shard_state(NodeState::kActive);
+  open_store(drained_store);
+  EXPECT_EQ(get_shard_state(), NodeState::kDraining);
 }
 
 TEST_F(FailedDiskTest, NewShardDoesNotInheritTheDrainOfADeletedOne) {

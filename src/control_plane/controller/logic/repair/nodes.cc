@@ -563,6 +563,11 @@ Transaction plan_shard_state(const Context& context, const std::string& node_nam
     if (store == record.stores.end())
       refuse_node(node_name, fmt::format("has no online shard {}; see `keel node show`", index));
     has_changed |= std::exchange(store->is_draining, is_draining) != is_draining;
+    // A delayed heartbeat can list a replaced store, so the shard's real store may be a former one.
+    for (StoreRecord& former : record.former_stores) {
+      if (former.heartbeat.endpoint == store->heartbeat.endpoint)
+        has_changed |= std::exchange(former.is_draining, is_draining) != is_draining;
+    }
   }
   if (!has_changed) return {};
   if (is_draining) check_drain(context.state, record);
