@@ -31,8 +31,22 @@ No block was wrong, of 12 and 19 million.
 The limit for the median is that of the small run and one more device read of 80 µs for three of four reads. It was 120 to 200 µs above the small run.
 A shard's samples beside the aggressors were 46% kernel, 18% libraries, 14% store, 13% the rest of Keel and 9% the aged device, idle polls included.
 
-The tail was the shards' own stalls, since their caches were still growing. With the default capacity, the 14 admitted volumes had 2,530 GiB on each shard, and
-the warm-up was long enough to fill those smaller caches. They had booked all of the 64,000 reservable IOPS, and used 80% of their reservations:
+The tail was the shards' own stalls, since their caches were still growing. One later run had the fix, and also changes to the transport. No block was wrong, of 31 million.
+
+| With the fix, 8 TiB | Alone, 70% reads | Alone, 30% | Contended, 70% | Contended, 30% |
+|---|---|---|---|---|
+| Worst p99 ÷ budget | 0.91 | **1.14** | **1.19** | **1.24** |
+| Premium reads, µs: median; p99 | 528; 848 | 569; 1,090 | 651; 1,155 | 643; 1,188 |
+| Thousand requests a second | 18 | 19 | 244 | 154 |
+| Map misses for each read | 0.74 | 0.71 | 0.29 | 0.28 |
+| Longest premium request, ms | 1 | 2 | 2 | 3 |
+
+The contended phases miss far less than the 0.75 of uniform reads, so their throughput is too favorable. The cause is not known.
+
+## A node down
+
+This run preceded the fix. With the default capacity, the 14 admitted volumes had 2,530 GiB on each shard, and
+the warm-up was long enough to fill those smaller caches. They had reserved 64,000 IOPS, which left nothing to sell on the aged stores, and used 80% of that:
 
 | Phase | 70% reads | A node is killed | It stays down, 70% | 30% |
 |---|---|---|---|---|
