@@ -27,6 +27,11 @@ install(TARGETS keel-csi)
 install(FILES packaging/keel-csi.8 DESTINATION ${CMAKE_INSTALL_MANDIR}/man8)
 install(DIRECTORY packaging/kubernetes/ DESTINATION ${CMAKE_INSTALL_DATADIR}/keel-csi)
 
+# The Cinder driver, and its command on the compute hosts.
+install(DIRECTORY src/front_ends/cinder/keel_cinder DESTINATION lib/python3/dist-packages
+        PATTERN __pycache__ EXCLUDE)
+install(PROGRAMS src/front_ends/cinder/cinder-host DESTINATION ${CMAKE_INSTALL_DATADIR}/keel)
+
 # The manual.
 install(FILES README.md TYPE DOC)
 install(DIRECTORY docs examples TYPE DOC)

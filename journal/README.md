@@ -127,6 +127,7 @@ of its time; the [manual](../README.md#documentation) describes the present.
 - [vhost-user-blk in the agent](vhost.md)
 - [NVMe/TCP as the host's block device, and its secret](nvme.md)
 - [The CSI driver](csi.md)
+- [The Cinder driver](cinder.md)
 - [One volume on several cores: dedicated network cores](network-cores.md)
 - [One volume on several cores: idle cores send](send-offload.md)
 - [How much an NBD export may do in one iteration](nbd-slices.md)

@@ -18,7 +18,7 @@ Unlike a Unix socket, a TCP port has no mode.
 | A secret subsystem NQN | `subsysnqn` is readable too, but Linux shows the NQN of Identify Controller there, not that of Connect. **Chosen:** the host connects to the secret, and the controller identifies itself by a hash of it |
 
 The two NQNs differ, against the specification. Linux and `nvme connect` accept that. A program that looks for its
-target's NQN in sysfs, as OpenStack's os-brick is expected to, will not find it, and needs the `public_nqn`.
+target's NQN in sysfs, as [OpenStack's os-brick](cinder.md) does, will not find it, and needs the `public_nqn`.
 
 Three more leaks turned up while reading the initiator:
 

@@ -119,6 +119,13 @@ def test_package_has_the_version_of_the_program():
     assert run_keel("--version").stdout == f"keel {version}"
 
 
+def test_cinder_loads_the_packaged_driver(tmp_path):
+    run_command("dpkg-deb", "--extract", get_package_path("keel-cinder"), tmp_path)
+    run_command("/usr/bin/python3", "-c", "import cinder.objects; cinder.objects.register_all(); "
+                "from keel_cinder.driver import KeelDriver",
+                cwd=tmp_path / "usr/lib/python3/dist-packages")
+
+
 def test_build_dependencies_are_those_of_the_scripts():
     installed = re.findall(r"^build (\S+-dev)\b", (REPOSITORY / "scripts/packages.txt").read_text(),
                            re.M)

@@ -135,6 +135,17 @@ def test_map_fails_on_a_host_that_another_one_has_replaced(machine):
         keel volume unmap replaced""")
 
 
+def test_command_of_the_cinder_driver_maps_and_unmaps(machine):
+    create_volume(machine, "volume-1", "--size 16MiB")
+    machine.run_script("""
+        request() { SSH_ORIGINAL_COMMAND=$* /usr/share/keel/cinder-host default; }
+        path=$(request map volume-1)
+        [[ $path == /dev/disk/by-id/nvme-Keel_* && -b $path && $(request map volume-1) == $path ]]
+        systemctl is-enabled keel-map@${path##*_}
+        request unmap volume-1
+        [[ -z $(ls /sys/class/nvme; ls /etc/keel/mappings) ]]""")
+
+
 def test_postgres_runs_through_faults_growth_and_a_reboot(machine):
     create_volume(machine, "orders", "--size 160MiB --stripes 3")
     # The steps of docs/guide/block-devices.md.

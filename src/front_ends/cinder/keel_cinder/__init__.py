@@ -1,0 +1,1 @@
+"""Keel's volume driver for OpenStack Cinder. See docs/guide/openstack.md."""
