@@ -110,6 +110,7 @@ Each entry is named after the first script or test that showed its bug.
 - [An agent at its descriptor limit aborted in libgcrypt](libgcrypt-aborts-at-descriptor-limit.md)
 - [The library crashed its program at exit](library-crashes-at-exit.md)
 - [Another local user passed the NVMe gateway's check of its peer](local-user-passes-nvme-peer-check.md)
+- [A node's outage became the round trip of the next connection](long-outage-becomes-round-trip.md)
 - [Accepted requests waited for seconds instead of getting `busy`](long-waits-without-busy.md)
 - [A lost reply to a heartbeat made a working store count as hung](lost-reply-counts-store-as-hung.md)
 - [A volume could not fail over after a swap whose reply was lost](lost-swap-reply-blocks-failover.md)

@@ -9,6 +9,7 @@ namespace keel::rpc {
 namespace {
 
 constexpr Duration kHelloTimeout = 10ms;
+constexpr Duration kHandshakeRoundTripMax = 1s;
 // After this silence, hellos and probes also try TCP. All the clients of a paused shard do so at
 // once, so it must exceed the usual pauses.
 constexpr Duration kTcpDelay = 100ms;
@@ -246,7 +247,9 @@ void ClientConnection::handle_welcome(MutableBytes packet, const Path& source) {
   receive_time_ = get_time();
   timeout_count_ = 0;
   window_ = CongestionWindow{client_.initial_window_bytes_};
-  window_.record_round_trip(std::max<Duration>(get_time() - hello_time_, 1us), get_time());
+  // The time since the first hello includes any outage of the server, and sets the first timeout.
+  window_.record_round_trip(
+      std::clamp<Duration>(get_time() - hello_time_, 1us, kHandshakeRoundTripMax), get_time());
   credit_bytes_ = CongestionWindow::kInitialBytes;
   sender_.set_window_bytes(credit_bytes_);
   sweep_count_ = 0;

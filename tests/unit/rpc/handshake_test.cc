@@ -46,6 +46,26 @@ TEST_F(HandshakeTest, RepeatedHelloMakesNoSecondConnection) {
   world.network.set_packet_filter(nullptr);
 }
 
+TEST_F(HandshakeTest, LongOutageBeforeTheHandshakeDoesNotDelayTheFirstRetransmission) {
+  core.is_tcp_refused = true;
+  world.network.set_packet_filter([](Packet&) { return false; });
+  ASSERT_FALSE(caller.wait_until_established(10min));
+  // Only the handshake passes, so no later packet corrects its round trip.
+  world.network.set_packet_filter([](Packet& packet) {
+    const PacketType type = read_header(packet).type;
+    return type == PacketType::kHello || type == PacketType::kWelcome;
+  });
+  connect();
+  caller.post_calls(kRead);
+  // The probes of the MTU would reveal the loss too, but they pause from sweep 4 to sweep 8.
+  ASSERT_FALSE(caller.wait_until_answered(4 * kSweepInterval + 100ms));
+  EXPECT_TRUE(caller.connection.is_late());
+  world.network.set_packet_filter(nullptr);
+  EXPECT_TRUE(caller.wait_until_answered(2s));
+  EXPECT_LE(to_microseconds(caller.connection.get_timeout()), 1000);
+  EXPECT_EQ(caller.disconnect_count, 0);
+}
+
 TEST_F(HandshakeTest, ChangedOfferFailsTheHandshake) {
   world.network.set_packet_filter([](Packet& packet) {
     if (read_header(packet).type == PacketType::kHello)
