@@ -165,6 +165,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A repair from the witness cost a replica its snapshot](repair-from-witness-skips-snapshot.md)
 - [A repeated detach left a stale replica that counted as clean](repeated-detach-hides-stale-replica.md)
 - [Repeated reads were missing from the dirty log](repeated-read-not-logged.md)
+- [A repeated trim let trimmed data return](repeated-trim-revives-data.md)
 - [Replacing a token took a node down](replaced-token-takes-node-down.md)
 - [A restore replayed requests instead of their effects](replayed-rollback-replaces-other-volume.md)
 - [A request at its own cap was called stalled](request-at-its-cap-called-stalled.md)

@@ -58,38 +58,40 @@ void Delta::remove_leaf(Key first_key) {
 bool Delta::move_trim_to(Delta& destination) {
   if (trims_.empty()) return false;
   const auto [end_key, trim] = *trims_.begin();
-  destination.add_trim(trim.first_key, end_key, trim.entry);
+  destination.insert_trim(end_key, trim);
   trims_.erase(trims_.begin());
   return true;
 }
 
-void Delta::add_trim(Key first_key, Key end_key, const MapEntry& entry) {
+void Delta::insert_trim(Key end_key, const Trim& trim) {
   absl::InlinedVector<std::pair<Key, Trim>, 8> pieces;
-  const auto add_piece = [&pieces](Key piece_first_key, Key piece_end_key,
-                                   const MapEntry& highest) {
+  const auto add_piece = [&pieces](Key piece_first_key, Key piece_end_key, const Trim& source) {
     if (piece_first_key >= piece_end_key) return;
-    if (!pieces.empty() && pieces.back().second.entry == highest) {
-      pieces.back().first = piece_end_key;
+    if (!pieces.empty() && pieces.back().second.entry == source.entry) {
+      auto& [last_end_key, last] = pieces.back();
+      last_end_key = piece_end_key;
+      last.sequence_min = std::min(last.sequence_min, source.sequence_min);
     } else {
-      pieces.push_back({piece_end_key, {piece_first_key, highest}});
+      pieces.push_back({piece_end_key, {piece_first_key, source.entry, source.sequence_min}});
     }
   };
 
   // Splits the union of the new trim and those it overlaps, keeping the higher sequence.
-  const auto first_overlap = trims_.upper_bound(first_key);
+  const auto first_overlap = trims_.upper_bound(trim.first_key);
   auto overlap = first_overlap;
-  Key key = first_key;
+  Key key = trim.first_key;
   for (; overlap != trims_.end() && overlap->second.first_key < end_key; ++overlap) {
     const auto [old_end_key, old] = *overlap;
-    add_piece(old.first_key, key, old.entry);
-    add_piece(key, old.first_key, entry);
+    add_piece(old.first_key, key, old);
+    add_piece(key, old.first_key, trim);
     const Key shared_end_key = std::min(old_end_key, end_key);
     add_piece(std::max(old.first_key, key), shared_end_key,
-              select_version({entry}, {old.entry}).entry);
-    add_piece(shared_end_key, old_end_key, old.entry);
+              {.entry = select_version({trim.entry}, {old.entry}).entry,
+               .sequence_min = std::min(trim.sequence_min, old.sequence_min)});
+    add_piece(shared_end_key, old_end_key, old);
     key = shared_end_key;
   }
-  add_piece(key, end_key, entry);
+  add_piece(key, end_key, trim);
 
   trims_.erase(first_overlap, overlap);
   trims_.insert(pieces.begin(), pieces.end());

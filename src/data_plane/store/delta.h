@@ -25,7 +25,8 @@ class Delta {
   // A range that is trimmed or lost.
   struct Trim {
     Key first_key = 0;
-    MapEntry entry;  // Without an address.
+    MapEntry entry;           // Without an address.
+    Sequence sequence_min{};  // The lowest of `entry` and of the trims that it has replaced.
   };
   struct Insertion {
     Address superseded_address = 0;  // Of the version that lost, or zero if the key had none.
@@ -43,7 +44,9 @@ class Delta {
   Insertion add_block(Key key, const Version& version);
   // Adds a version that precedes all others. Returns Insertion::superseded_address.
   Address add_recalled_block(Key key, const MapEntry& entry);
-  void add_trim(Key first_key, Key end_key, const MapEntry& entry);
+  void add_trim(Key first_key, Key end_key, const MapEntry& entry) {
+    insert_trim(end_key, {first_key, entry, entry.sequence});
+  }
   // Moves one trim to `destination`. Returns false if there is none.
   bool move_trim_to(Delta& destination);
   // Removes the blocks of the leaf that starts at `first_key`, which must have some.
@@ -79,6 +82,7 @@ class Delta {
 
  private:
   LeafUpdates& ensure_leaf(Key key);
+  void insert_trim(Key end_key, const Trim& trim);
 
   RadixMap<LeafUpdates*> leaves_;  // Owned, not empty, and by key / kLeafEntryCount.
   std::size_t block_count_ = 0;

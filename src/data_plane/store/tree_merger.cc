@@ -133,15 +133,15 @@ bool TreeMerger::prune(Subtree& subtree, Key first_key) {
   return has_block || has_trim || (image_->has_new_drop && subtree.entry.has_address());
 }
 
-// A trim needs no pages where it changes no block. Every
-// earlier write there is then below another trim, which a stale replica copies instead. That does
-// not hold for a witness or for a trim from a sync, which may have missed those writes.
+// A trim needs no pages where it changes no block. Every earlier write there is then below another
+// trim, which a stale replica copies instead. That does not hold for a witness or for a trim from a
+// sync, which may have missed those writes, nor for a trim that has replaced such a trim.
 bool TreeMerger::can_omit_trims(const Subtree& subtree, Key first_key, Key end_key) const {
   if (!omits_empty_trims_ || subtree.entry.has_address() || subtree.entry.is_lost()) return false;
   const auto& trims = delta_->get_trims();
   for (auto trim = trims.upper_bound(first_key);
        trim != trims.end() && trim->second.first_key < end_key; ++trim) {
-    if (trim->second.entry.sequence <= layer_->merged_through) return false;
+    if (trim->second.sequence_min <= layer_->merged_through) return false;
   }
   return true;
 }

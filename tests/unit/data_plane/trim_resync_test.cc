@@ -59,5 +59,30 @@ TEST_F(TrimResyncTest, AnInterruptedSyncDoesNotMergeItsTrimsAgain) {
   EXPECT_LE(measure_resync_budget(), kTrimCount * 2 / 3);
 }
 
+TEST(RepeatedTrimTest, TrimmedDataDoesNotReturnFromAStaleReplica) {
+  constexpr std::uint64_t kOffsetBytes = 8 << 20;
+  TestCluster cluster;
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  const auto run_request = [&](Operation operation, std::uint64_t offset_bytes) {
+    ASSERT_EQ(client.run(operation, offset_bytes, kBlockBytes, 7).code, StatusCode::kOk);
+  };
+  cluster.kill_node(0);
+  run_request(Operation::kWrite, kOffsetBytes);
+  run_request(Operation::kWrite, 0);  // It settles the previous write.
+  run_request(Operation::kTrim, kOffsetBytes);
+  cluster.kill_node(1);
+
+  // Node 0 copies the trim from the witness, and never gets the write.
+  cluster.start_node(0);
+  run_request(Operation::kTrim, kOffsetBytes);
+  run_request(Operation::kWrite, 0);
+  cluster.loop.run_for(5s);
+
+  cluster.start_node(1);
+  client.wait_until_clean();
+  cluster.kill_node(0);
+  EXPECT_TRUE(is_filled(client.run(Operation::kRead, kOffsetBytes, kBlockBytes).bytes, 0));
+}
+
 }  // namespace
 }  // namespace keel::data_plane_test

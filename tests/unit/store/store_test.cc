@@ -192,6 +192,20 @@ TEST_F(StoreTest, LargeTrimsOfUnwrittenSpaceUseNone) {
   EXPECT_EQ(get_store().get_usage().free_block_count, free_block_count);
 }
 
+// A stale replica may have a write that this one has missed, and needs one of the two trims.
+TEST_F(StoreTest, TrimThatReplacesASyncedTrimIsStored) {
+  open({0, 64 * kMebibyte});
+  sequence_ = 10;
+  ASSERT_TRUE(get_member().merge({make_trim_extent(sequence_, 1000, 2)}));
+  get_member().advance(Sequence{sequence_});
+  ASSERT_TRUE(trim(1000, 2));
+  ASSERT_TRUE(trim(1001, 1));
+  ASSERT_TRUE(trim(5000, 1));
+  checkpoint_and_reopen();
+  EXPECT_THAT(driver_->list_extents(get_member()),
+              ElementsAre(make_trim_extent(11, 1000, 1), make_trim_extent(12, 1001, 1)));
+}
+
 TEST_F(StoreTest, RecoveryAndListSkipUnchangedMapPages) {
   open({0, 64 * kMebibyte});
   for (std::uint64_t index = 0; index < 2000; ++index) ASSERT_TRUE(write(index * 256));
