@@ -1,8 +1,10 @@
 """Volumes with three copies survive the failure of any two nodes."""
 
+import time
+
 import pytest
 
-from checked_disk import CheckedDisk
+from checked_disk import BLOCK_BYTES, CheckedDisk, create_filled_volume
 from harness import TIMEOUT_SECONDS, run_command, wait_until
 from restore_operator import Operator
 
@@ -183,3 +185,57 @@ def test_two_copies_continue_without_a_replica_and_the_witness(start_cluster, fa
     disk.write_random_blocks(100)
     disk.verify_volume()
     assert witness not in cluster.get_stripe_nodes("data")
+
+
+class PendingError(Exception):
+    pass
+
+
+@pytest.mark.xfail(reason="a conversion needs all members that stay, and they need a fifth node",
+                   raises=PendingError, strict=True)
+def test_conversion_to_two_copies_ends_after_the_loss_of_two_replicas(start_cluster):
+    cluster = start_cluster(media="ram", nodes=5)
+    disk = create_three_copies(cluster)
+    for node in cluster.get_stripe_nodes("data")[:2]:
+        cluster.run_dev("kill", node)
+    wait_until(lambda: sum(node["is_up"] for node in cluster.query_json("node", "list")) == 3,
+               "two nodes are down")
+    for node in cluster.get_stripe_nodes("data")[:2]:
+        cluster.run_keel("node", "remove", node)
+    result = cluster.run_keel("volume", "update", "data", "--copies=2", "--wait=5",
+                              expected_exit_code=None)
+    disk.verify_volume()
+    if "still pending" in result.stderr:
+        raise PendingError
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.xfail(reason="a stripe without its second witness needs three of its four members",
+                   raises=PendingError, strict=True)
+def test_conversion_to_three_copies_continues_without_a_replica_and_the_witness(start_cluster):
+    cluster = start_cluster(media="ram", nodes=5)
+    disk = create_filled_volume(cluster)
+    cluster.wait_until_healthy()
+    _, replica, witness = cluster.get_stripe_nodes("data")
+
+    # The second witness has no store while the last node drains.
+    cluster.run_dev("pause", "agent")
+    cluster.run_keel("volume", "update", "data", "--copies=3")
+    wait_until(lambda: len(cluster.get_stripe_nodes("data")) == 4, "the stripe has a candidate")
+    spare_node, = ({node["name"] for node in cluster.query_json("node", "list")}
+                   - set(cluster.get_stripe_nodes("data")))
+    cluster.run_keel("node", "drain", spare_node)
+    cluster.run_dev("resume", "agent")
+    wait_until(lambda: len(cluster.get_stripe_nodes("data")) == 5, "the third replica is added")
+
+    for node in replica, witness:
+        cluster.run_dev("kill", node)
+    cookie = disk.handle.aio_pwrite(bytes(BLOCK_BYTES), 0)
+    wait_until(lambda: sum(node["is_up"] for node in cluster.query_json("node", "list")) == 3,
+               "two nodes are down")
+    cluster.run_keel("node", "activate", spare_node)
+    deadline = time.monotonic() + 5
+    while not disk.handle.aio_command_completed(cookie):
+        if time.monotonic() > deadline:
+            raise PendingError
+        disk.handle.poll(100)
