@@ -29,10 +29,14 @@ def test_current_replica_keeps_all_data_and_snapshots(start_cluster):
     assert survivor in wait_until(lambda: preview_salvage(cluster).stdout, "the stripe is lost")
     assert cluster.query_json("volume", "show", "data")["health"] == "unavailable"
     cluster.run_keel("volume", "salvage", "data", "--accept-data-loss")
+    failed_data = b"f" * BLOCK_BYTES
     with pytest.raises(nbd.Error):
-        disk.write_range(0, BLOCK_BYTES)
+        disk.wait_for_request(disk.handle.aio_pwrite(failed_data, 0))
 
     disk.connect(cluster.attach_volume("data"))
+    # The holder may have sent that write before it heard of the salvage. Either outcome must last.
+    if disk.read_range(0, BLOCK_BYTES) == failed_data:
+        disk.expected_data[:BLOCK_BYTES] = failed_data
     disk.write_random_blocks(50)
     cluster.wait_until_healthy()
     cluster.run_dev("kill", survivor)
