@@ -37,7 +37,7 @@ TEST_F(ConversionTest, BothDirectionsEndWithTheBookingsOfANewVolume) {
   convert_volume(3);
   EXPECT_EQ(get_stripe().members.size(), 5);
   EXPECT_EQ(describe_first_volume().copy_count, 3);
-  EXPECT_NEAR(sum_booked_bytes(), two_copy_bytes * 5.0 / 3, kGiB / 100);
+  EXPECT_NEAR(sum_booked_bytes(), two_copy_bytes * 5.0 / 3, kGiB / 100.0);
   convert_volume(2);
   EXPECT_EQ(get_stripe().members.size(), 3);
   EXPECT_EQ(sum_booked_bytes(), two_copy_bytes);
