@@ -54,11 +54,27 @@ Counting a resumed shard as late blocked hedges to it, and a read waited 40 ms. 
 - **Stalls of the link replaced healthy witnesses,** 11 to 19 failovers in 15 s. Two members that were late for a moment started the
   wait for [a new witness](witness-replacement.md), which only a reply to that stripe ended. Any packet now does, and so does a late survivor.
 
-`bench/slow-machines` does the same to real processes; [its figures](../docs/performance.md#failing-and-slow-nodes) are from a machine with
-a load of 75. Its first version stalled only the client's UDP port, and measured a p99 of 146 ms: the client moved to TCP.
+`bench/slow-machines` does the same to real processes; [its figures](../docs/performance.md#failing-and-slow-nodes) are from a quiet
+machine. At a load of 75, the other clients' p99 had been 13 to 31 ms, and not 1. Its first version stalled only the client's UDP port, and measured a p99 of 146 ms: the client moved to TCP.
 With nine clients on one starved thread, 0.5 to 17% of the requests got `busy`, as in any overload. With a thread each, up to
 0.25% still did, behind queues of 70 to 800 ms. A core's own queue now counts for nothing while it misses deadlines by 250 µs or more.
-The next run had no `busy`, which one run on such a machine does not prove.
+The next run had no `busy`, and neither had the one on the quiet machine, whose steal time was 0.2% of the CPU time used.
+
+16 real nodes served 66 volumes at 6,400 IOPS behind a slow link. On saturated CPUs, some runs had up to 20% of `busy` and a p99 of seconds.
+Three runs on the quiet machine, each with 0.1 s of steal time, had no `busy` and no failover:
+
+| Link | p99, ms | Bound: twice the longest delay |
+|---|---|---|
+| A round trip of 20 ms | 28, 26, 26 | 40 |
+| Stopped for half of the time, in stalls of up to 200 ms | 259, 225, 255 | 406 |
+
+Three isolation cases that had failed at a load of 70 passed twice each there, without steal time:
+
+| p99, ms | Budget | Measured |
+|---|---|---|
+| A neighbor of overlapping requests | 2 | 0.29, 0.25 |
+| Small writes beside [the volume's own writes of 4 MiB](bugs/small-requests-wait-behind-own-large-write.md) | 1 | 0.44, 0.49 |
+| A neighbor of a resync of 150,000 trims | 1 | 0.13, 0.12 |
 
 ## `busy`
 **Latency and stalls.** A queue moves steadily, so the time for which one request stays the oldest is a stall, whoever has
@@ -93,7 +109,7 @@ did not grow with the queue, so a growing queue was underestimated.
 | | Why |
 |---|---|
 | A bulk write waits 40 ms for a killed node, where TCP's reset was immediate | A shorter failure timeout would turn every stall of 10 ms into a sync. ICMP's "port unreachable" could end the rounds early; the port does not report it |
-| 16 real nodes behind a round trip of 20 ms, or stalls of up to 200 ms, were measured only on saturated CPUs | The best run had no `busy`, and a p99 of 42 and 242 ms. Others had up to 20% of `busy` and a p99 of seconds. It needs a quiet machine |
+| Beside a node whose CPU or link stalls, the longest request took 68 and 41 ms, for a target of 10 | Not traced |
 | Twelve importing cores on 1 Gbit/s give a neighbor 5.0 ms | A window below one packet needs pacing |
 | Forty volumes that burst on one core: 21 ms, from 25 | Their 2,560 writes cost that core 7.7 ms, above the budget |
 | A program that sleeps between polls finds a silent node after 6 sleeps, from 19 | Each round takes a poll |

@@ -93,12 +93,25 @@ machine's 32 cores at a load of about 40, so only the medians mean anything, and
 | Read p50, µs | 367, 354, 338 | 395, 379, 354 | 1.05 to 1.08 |
 | Longest stall while two nodes are killed together and restarted, ms | | 4.5, 14.6, 7.5 | |
 
-With blocking shards, each further member adds a wake-up. The measurement has to be repeated with polling shards on a quiet machine.
+With blocking shards, each further member adds a wake-up.
 Alternating phases were tried first, and gave ratios from 1.1 to 3.2, so the scenario runs both volumes at the same time.
 
 On the rpc transport, at a load of 70, three runs gave 334, 375 and 261 µs against 285, 322 and 218: ratios of 1.17, 1.16 and 1.20. Nothing was
 changed for that. `bench/main-job --copies 3` ran to its end there with two nodes killed together, but its generator was up to 20 ms late, so it says
 nothing about the budgets.
+
+On a quiet machine with pinned, polling shards and no steal time, one run had a write p50 of 68.1 µs against 60.7, a ratio of 1.12. Reads took 109 and 108 µs, and
+the longest request beside the two kills 55 ms.
+
+One run of `bench/main-job --copies 3` there, with 0.3 s of steal time, **missed the budgets**. Admission refused 105 of the 308 volumes even at
+`capacity_iops_min = 160000`, so the run had no aggressors and 17,900 IOPS. The generator's p99 lateness was at most 76 µs.
+
+| Worst p99 ÷ budget | 70% reads | 30% reads | Longest request, ms |
+|---|---|---|---|
+| All nodes up, two phases each | 1.16, 1.07 | 1.19, 1.25 | 4.5 |
+| Two nodes killed together, and started 2 s later | 11.3: 56 ms for standard writes | 1.38 | 93 and 118 |
+
+The other cells are the premium databases' bursts, which reach their budget with two copies too. The cluster was healthy again after 1.4 s. The long requests were not traced.
 
 ## The risk of loss
 
@@ -118,7 +131,8 @@ Correlated failures dominate both. The loss of 4 of 400 nodes at once destroys 2
 
 ## What remains
 
-- The million seeds, the independent promise check with pairs of faults under load, and `bench/main-job --copies 3` on a quiet machine.
+- The million seeds, and the independent promise check with pairs of faults under load.
+- `bench/main-job --copies 3` needs a capacity that admits its aggressors, and two kills together stall requests for up to 118 ms.
 - One member of a stripe at a time may be in maintenance, and a drain waits while another member is down. Two would be safe.
 - A stripe rebuilds two lost replicas one after the other. The controller assumes that the first intact replica is the source, while the
   holder takes the first in its quorum, so `rebuilds_per_store` may count a copy at the wrong source.

@@ -33,6 +33,9 @@ With it, the script's worst phase with a node down had 0.17 to 0.68 budgets in t
 them failed all the same, with 1.8 and 3.9 budgets while all nodes were up. The host withheld 9 s of CPU time in that run, but
 also 11 s in one that passed.
 
+With [one transport](../one-transport.md), **the script fails again**, in one run on a quiet machine with 3.5 s of steal time in 1,489 s. It booked 66,470 IOPS. The p99 was
+0.12 budgets with all nodes up, 60 in the phase of the kill, and 18 with the node down. The lowest second had 1.77 times the reservation. The cause is not known.
+
 A bound that follows the number of connections was considered. Admission precedes the attach, so it cannot know them.
 
 Stores that are booked above the new bound keep their members. The rebalancer moves a member only to a store with room,
