@@ -214,6 +214,7 @@ def test_sparse_volume_is_verified_and_misses_the_map_cache(
 
 
 def test_clients_without_backoff_return_to_a_restarted_node(start_cluster, write_scenario):
+    """A bypass counts as a failover once its node has restarted, or has been silent for 3 s."""
     cluster = start_cluster(media="ram")
     scenario = write_scenario("""
         [[group]]
@@ -226,7 +227,7 @@ def test_clients_without_backoff_return_to_a_restarted_node(start_cluster, write
         rate_iops = 20
         [[phase]]
         name = "restart"
-        duration = "2s"
+        duration = "6s"
         windows = true
         fault = [{ at = "0", action = "kill", node = 1 }, { at = "1s", action = "start", node = 1 }]
         """, SHORT_PHASE, f'wait_healthy = "{TIMEOUT_SECONDS}s"')
@@ -235,7 +236,7 @@ def test_clients_without_backoff_return_to_a_restarted_node(start_cluster, write
 
     clients, = report["phases"][0]["groups"]
     assert clients["total"]["failover_count"] > 0
-    assert len(clients["read_windows"]) == 11
+    assert len(clients["read_windows"]) == 51
     assert all(window["sample_count"] > 0 for window in clients["read_windows"])
     assert cluster.query_json("volume", "list") == []
 
