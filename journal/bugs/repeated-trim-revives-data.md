@@ -19,7 +19,7 @@ A replica omits a trim where its map has no page, because an earlier trim then c
 from a sync is that earlier one, so it is always stored. But the delta keeps only the latest trim of a block, and the checkpoint judged
 it by its own sequence. Commit b1c60a04 omitted only the ends of trims of 1 MiB or more, under the same rule.
 
-Neither checker could find it. The store's model accepts the omission of any trim on a replica, and the simulator's disk checker accepts
+Neither checker could find it. The store's model accepted the omission of any trim on a replica, and the simulator's disk checker accepts
 any zero block that a trim overlaps. The simulator's reads would show it, but no seed did.
 
 ## Fix
@@ -30,3 +30,6 @@ disk: the log repeats both trims, and a trim that is restored from a backlog is 
 ## Tests
 
 `RepeatedTrimTest.TrimmedDataDoesNotReturnFromAStaleReplica` and `StoreTest.TrimThatReplacesASyncedTrimIsStored`.
+
+The store's model now requires each block to keep at least the sequence of its last data or synced trim. Without the fix, the existing
+workload first fails at seed 316, and `StoreModelTest.MatchesReferenceWithRepeatedTrims` at seed 0.

@@ -92,3 +92,14 @@ simulator, except for `replayed_rollback_lacks_its_uncreated_members`: it surviv
 
 7ae25079 lowered the rate that `JitterFarAboveTheTargetLeavesTheMinimumWindow` expects by 10%, and replaced a test whose
 connections shake hands under load by one that establishes them first. The code passes both earlier forms, so they are back.
+
+## The change to one transport
+
+A model compared the tests with those of e247a679. Their former forms run again.
+
+| Test | Relaxed form | Former form on the rpc module |
+|---|---|---|
+| `OnsetOfTwiceTheLinksRate*` | The rate included the time to drain the queue | 3,560 writes complete in 2 s, and it expects 3,800. A known issue |
+| `ALoneReadSendsOneEpochCheck` | No latency outliers | With 70% reads, 0.44 extra packets on 4 stripes and 0.54 on 32, and it expects 0.4. A known issue, `LatencyOutliersAddFewPackets` |
+| `BypassLeavesAStalledWitness*` | The witness stalled only after the bypass had started | `WriteWithAStalledWitness*` meets the bound of 10 ms. No bypass starts, because that now needs a quorum's answers |
+| Two tests of pings | Deleted with the pings | `AFloodOfProbesDoesNotStopAShardsOtherWork` and `ClientsOfAnUnhealthyShardProbeItOnceASecond` pass. Clients no longer share a budget, so the probes grow with their number |

@@ -2,7 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
+#include "data_plane/rpc/client_connection.h"
 #include "data_plane/shard/pull_admission.h"
+#include "support/known_issue.h"
+#include "unit/data_plane/rpc_host.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -72,11 +77,72 @@ TEST(CongestionTest, OnsetOfTwiceTheLinksRateCausesNoFailoverAndKeepsTheGoodput)
     EXPECT_TRUE(status.is_ok() || status.code == StatusCode::kBusy);
     cluster.loop.run_for(Duration{1s} / (2 * kPeakIops));
   }
+  const auto completed_count =
+      std::ranges::count(client.requests, StatusCode::kOk, &TestRequest::code);
   client.wait_for_requests();
   EXPECT_EQ(client.get_volume().get_statistics().failover_count, 0);
   // The replies wait in the same queue, so the completions lag behind the link.
   EXPECT_GT(client.requests.size() / ((cluster.loop.get_time() - start_time) / 1.0s),
             0.95 * kPeakIops);
+  EXPECT_GT(completed_count, 0.85 * 2 * kPeakIops);
+  test::expect_known_issue([&] { EXPECT_GT(completed_count, 0.95 * 2 * kPeakIops); });
+}
+
+// A connection to node 0 that sends no requests.
+struct IdleConnection final : rpc::ConnectionObserver {
+  explicit IdleConnection(rpc::Client& client)
+      : connection(client, TestCluster::get_endpoint(0), *this) {}
+
+  void on_established() override {}
+  void on_reply(const rpc::Message& /*reply*/) override { ADD_FAILURE() << "unexpected reply"; }
+  void on_disconnect() override {}
+
+  rpc::ClientConnection connection;
+};
+
+TEST(CongestionTest, ClientsOfAnUnhealthyShardProbeItOnceASecond) {
+  TestCluster cluster;
+  TestClient writer{cluster, TestCluster::make_lease(1)};
+  cluster.get_node(0).device.set_hung(true);
+  writer.run(Operation::kWrite, 0, kBlockBytes, 1);
+
+  RpcHost host{cluster.loop, cluster.network, kClientHost};
+  std::deque<IdleConnection> clients;
+  while (clients.size() < 100) clients.emplace_back(host.client);
+  cluster.loop.run_for(4s);
+
+  for (const IdleConnection& client : clients) {
+    EXPECT_NE(client.connection.get_server_status(), 0);
+    EXPECT_GT(client.connection.get_answered_probe_time(/*is_padded=*/false),
+              cluster.loop.get_time() - 2s);
+  }
+  EXPECT_LT(host.client.get_statistics().received_packet_count, 1000)
+      << "expected 100 probes a second, and a few packets for each handshake";
+}
+
+TEST(CongestionTest, AFloodOfProbesDoesNotStopAShardsOtherWork) {
+  TestCluster cluster;
+  TestClient client{cluster, TestCluster::make_lease(1, {.reservation_iops = 1000})};
+  RpcHost host{cluster.loop, cluster.network, kClientHost};
+  std::deque<IdleConnection> connections;
+  while (connections.size() < 300) connections.emplace_back(host.client);
+  Timer flood_timer{[&] {
+    for (IdleConnection& idle : connections) idle.connection.request_probe();
+    host.scheduler.get_timers().schedule(flood_timer, host.scheduler.get_time() + 50us);
+  }};
+  host.scheduler.get_timers().schedule(flood_timer, kImmediately);
+  ASSERT_TRUE(cluster.loop.run_until(
+      [&] { return host.client.get_statistics().probe_count > 10'000; }, 1s));
+
+  // After this conforming request, the shard works in steps.
+  EXPECT_EQ(client.run(Operation::kWrite, 0, kBlockBytes, 1).code, StatusCode::kOk);
+  const std::uint64_t probe_count = host.client.get_statistics().probe_count;
+  const IdleConnection new_client{host.client};
+  cluster.loop.run_for(100ms);
+  EXPECT_GT(host.client.get_statistics().probe_count, probe_count + 50'000);
+  EXPECT_TRUE(new_client.connection.is_established());
+  EXPECT_EQ(cluster.get_node(0).shard->get_statistics().write_count, 1);
+  EXPECT_EQ(client.get_volume().get_statistics().failover_count, 0);
 }
 
 class PullAdmissionTest : public testing::Test {

@@ -227,6 +227,16 @@ TEST_F(LateReplicaTest, BypassLeavesAStalledWitnessOnceTheReplicaAnswers) {
   expect_last_write_on_first_replica();
 }
 
+TEST_F(LateReplicaTest, WriteWithAStalledWitnessCompletesOnceTheReplicaAnswers) {
+  set_paused(0, true);
+  set_paused(2, true);
+  cluster_.loop.schedule(4ms, [this] { set_paused(0, false); });
+  EXPECT_LT(run_requests(Operation::kWrite, 5), 10ms);
+  EXPECT_EQ(get_statistics().bypass_count, 0) << "no quorum has answered the probes";
+  set_paused(2, false);
+  expect_last_write_on_first_replica();
+}
+
 TEST_F(LateReplicaTest, ReadsAvoidAReplicaWhileItResumes) {
   set_paused(0, true);
   run_requests(Operation::kRead, 300);

@@ -4,16 +4,18 @@
 
 #include <random>
 
+#include "support/known_issue.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
 namespace {
 
 // Returns the packets for each of 5 requests a second, beyond those of the requests and replies.
-double measure_extra_packets(std::uint32_t stripe_count, double read_fraction) {
+double measure_extra_packets(std::uint32_t stripe_count, double read_fraction,
+                             const simulation::LatencyModel& latency = {.outlier_probability = 0}) {
   constexpr int kRequestCount = 2000;
   TestCluster cluster;
-  cluster.network.set_options({.latency = {.outlier_probability = 0}});
+  cluster.network.set_options({.latency = latency});
   TestClient client{cluster, TestCluster::make_lease(stripe_count)};
   simulation::Random random{1};
   std::mt19937_64 arrivals{random.draw()};
@@ -33,6 +35,18 @@ TEST(ReadLeaseTest, ALoneReadSendsOneEpochCheck) {
     EXPECT_LT(measure_extra_packets(stripe_count, 0.7), 0.4) << stripe_count;
     EXPECT_LT(measure_extra_packets(stripe_count, 1), 0.6) << stripe_count;
   }
+}
+
+TEST(ReadLeaseTest, LatencyOutliersAddFewPackets) {
+  const simulation::LatencyModel latency{.outlier_probability = 0.02};
+  double extra_packets_max = 0;
+  for (const std::uint32_t stripe_count : {4, 32}) {
+    extra_packets_max =
+        std::max(extra_packets_max, measure_extra_packets(stripe_count, 0.7, latency));
+    EXPECT_LT(measure_extra_packets(stripe_count, 1, latency), 0.6) << stripe_count;
+  }
+  EXPECT_LT(extra_packets_max, 0.6);
+  test::expect_known_issue([&] { EXPECT_LT(extra_packets_max, 0.4); });
 }
 
 TEST(ReadLeaseTest, TheEpochCheckAddsNoLatency) {

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <deque>
 #include <list>
@@ -23,15 +24,15 @@ struct CheckedRead : Tracked<ReadOperation> {
   void on_completion() override {
     is_complete = true;
     for (std::uint32_t index = 0; index < block_count; ++index) {
-      if (may_omit_trim[index] && blocks[index].sequence < expected_blocks[index].sequence)
-        expected_blocks[index].sequence = blocks[index].sequence;
+      expected_blocks[index].sequence = std::clamp(blocks[index].sequence, sequence_minima[index],
+                                                   expected_blocks[index].sequence);
       EXPECT_EQ(describe_block(blocks[index]), describe_block(expected_blocks[index]));
       if (blocks[index].state != BlockState::kData) continue;
       EXPECT_EQ(compute_checksum(data.get_block(index)), expected_blocks[index].checksum);
     }
   }
   std::vector<BlockInfo> expected_blocks;
-  std::vector<bool> may_omit_trim;
+  std::vector<Sequence> sequence_minima;
 };
 
 struct CheckedList : Tracked<ListOperation> {
@@ -40,7 +41,8 @@ struct CheckedList : Tracked<ListOperation> {
     is_complete = true;
     EXPECT_GT(next_block, first_block);
     EXPECT_LE(next_block, end_block);
-    if (may_omit_trims) expected_member.adopt_omitted_trims(layer, join_extents(extents));
+    if (may_omit_trims)
+      expected_member.adopt_omitted_trims(layer, join_extents(extents), after_sequence);
     EXPECT_EQ(join_extents(extents),
               expected_member.list_extents(layer, after_sequence, first_block, next_block));
   }
@@ -73,8 +75,10 @@ class ModelRun {
  public:
   // The reference cannot predict which trims a checkpoint omits, so only a run without
   // `omits_empty_trims` compares the sequences of their blocks exactly.
-  ModelRun(std::uint64_t seed, bool omits_empty_trims, std::uint64_t journal_threshold)
+  ModelRun(std::uint64_t seed, bool omits_empty_trims, std::uint64_t journal_threshold,
+           bool repeats_trims = false)
       : omits_empty_trims_(omits_empty_trims),
+        repeats_trims_(repeats_trims),
         random_(seed),
         driver_{draw_image(random_), draw_options(random_, omits_empty_trims, journal_threshold),
                 seed} {}
@@ -101,7 +105,7 @@ class ModelRun {
 
   Store& get_store() { return driver_.get_store(); }
 
-  // Describes `reference` without the large trims that `stored_extents_` may lack and does lack.
+  // Describes `reference` without the trims that `stored_extents_` may lack and does lack.
   std::string describe_expected_state(const ReferenceStore& reference) {
     omitted_trim_count_ = 0;
     if (!omits_empty_trims_) return describe_state(reference);
@@ -190,6 +194,7 @@ class ModelRun {
 
   void run_member_action(MemberId id, MemberStore& member) {
     if (random_.draw_chance(snapshot_probability_)) return run_snapshot_action(id, member);
+    if (repeats_trims_ && random_.draw_chance(0.05)) return repeat_synced_trim(id, member);
     const std::uint64_t choice = random_.draw_below(200);
     if (choice < 60) return append_write(id, member, draw_write(++sequence_));
     if (choice < 100) return raise_sequence(id, member);
@@ -316,7 +321,9 @@ class ModelRun {
     if (!omits_empty_trims_ || extent.kind != ExtentKind::kData) return false;
     return std::ranges::any_of(
         member.list_extents(layer, extent.sequence, extent.first_block, extent.get_end_block()),
-        [&](const Extent& newer) { return member.may_omit_trim(layer, newer.first_block); });
+        [&](const Extent& newer) {
+          return member.get_role() == MemberRole::kReplica && newer.kind == ExtentKind::kTrim;
+        });
   }
 
   void merge_write(MemberId id, MemberStore& member) {
@@ -335,6 +342,23 @@ class ModelRun {
     };
     if (!submit(member, merge, write, !is_repair)) return;
     record(id, [=](ReferenceMember& reference) { reference.merge(write, is_repair, layer); });
+  }
+
+  // Merges a trim, and then settles another of the same range, which mostly has no map page.
+  void repeat_synced_trim(MemberId id, MemberStore& member) {
+    const std::uint64_t first_block = random_.draw_below(1 << 16);
+    const std::uint64_t block_count = random_.draw_from({1, 16, 600});
+    const auto make_trim = [&] {
+      sequence_ += 8 - sequence_ % 8;  // See draw_write.
+      return make_write(make_trim_extent(sequence_, first_block, block_count));
+    };
+    const ReferenceWrite synced = make_trim();
+    if (!submit(member, &MemberStore::merge, synced, /*is_merge=*/true)) return;
+    record(id, [=](ReferenceMember& reference) { reference.merge(synced, /*is_repair=*/false); });
+    const ReferenceWrite repeated = make_trim();
+    append_write(id, member, repeated);
+    member.settle(repeated.extent.sequence);
+    record(id, [=](ReferenceMember& reference) { reference.settle(repeated.extent.sequence); });
   }
 
   void raise_sequence(MemberId id, MemberStore& member) {
@@ -389,8 +413,9 @@ class ModelRun {
     for (const std::uint64_t block_index : block_indexes) {
       read.block_indexes[read.block_count++] = block_index;
       read.expected_blocks.push_back(reference_.members.at(id).read_block(read.layer, block_index));
-      read.may_omit_trim.push_back(
-          omits_empty_trims_ && reference_.members.at(id).may_omit_trim(read.layer, block_index));
+      read.sequence_minima.push_back(
+          omits_empty_trims_ ? reference_.members.at(id).get_sequence_min(read.layer, block_index)
+                             : read.expected_blocks.back().sequence);
     }
     member.read(read);
   }
@@ -444,6 +469,7 @@ class ModelRun {
   }
 
   const bool omits_empty_trims_;
+  const bool repeats_trims_;
   Random random_;
   StoreDriver driver_;
   const std::uint64_t size_limit_bytes_ = driver_.get_image().get_size_limit_bytes();
@@ -474,13 +500,14 @@ std::uint64_t read_environment_number(const char* name, std::uint64_t default_va
 
 // Returns the count of omitted trims in the final states.
 unsigned run_seeds(bool omits_empty_trims,
-                   std::uint64_t journal_threshold = StoreOptions{}.journal_threshold) {
+                   std::uint64_t journal_threshold = StoreOptions{}.journal_threshold,
+                   bool repeats_trims = false) {
   const std::uint64_t first_seed = read_environment_number("KEEL_STORE_FIRST_SEED", 0);
   const std::uint64_t end_seed = first_seed + read_environment_number("KEEL_STORE_SEED_COUNT", 32);
   unsigned omitted_trim_count = 0;
   for (std::uint64_t seed = first_seed; seed < end_seed && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE("KEEL_STORE_FIRST_SEED=" + std::to_string(seed));
-    ModelRun run(seed, omits_empty_trims, journal_threshold);
+    ModelRun run(seed, omits_empty_trims, journal_threshold, repeats_trims);
     EXPECT_NO_THROW(run.run_operations());
     omitted_trim_count += run.get_omitted_trim_count();
   }
@@ -499,6 +526,10 @@ TEST(StoreModelTest, MatchesReferenceExceptForOmittedTrims) {
 TEST(StoreModelTest, MatchesReferenceWithJournals) {
   run_seeds(false, /*journal_threshold=*/1);
   run_seeds(true, /*journal_threshold=*/2);
+}
+
+TEST(StoreModelTest, MatchesReferenceWithRepeatedTrims) {
+  run_seeds(true, StoreOptions{}.journal_threshold, /*repeats_trims=*/true);
 }
 
 TEST(StoreModelTest, SeedReproducesRun) {

@@ -21,7 +21,12 @@ void ReferenceMember::settle(Sequence sequence) {
   if (!is_in_tail(sequence)) return;
   for (; !tail.empty() && tail.front().extent.sequence <= sequence; tail.erase(tail.begin())) {
     const ReferenceWrite& write = tail.front();
-    write.extent.kind == ExtentKind::kSnapshot ? add_snapshot(write.extent) : merge(write, false);
+    if (write.extent.kind == ExtentKind::kSnapshot) {
+      add_snapshot(write.extent);
+    } else {
+      const bool may_omit = role_ == MemberRole::kReplica && write.extent.kind == ExtentKind::kTrim;
+      apply_write(write, /*is_repair=*/false, kLiveLayer, may_omit);
+    }
   }
   state.settled_through = sequence;
 }
@@ -85,6 +90,11 @@ void ReferenceMember::accept_view(ViewId view_id,
 }
 
 void ReferenceMember::merge(const ReferenceWrite& write, bool is_repair, Sequence layer) {
+  apply_write(write, is_repair, layer, /*may_omit=*/false);
+}
+
+void ReferenceMember::apply_write(const ReferenceWrite& write, bool is_repair, Sequence layer,
+                                  bool may_omit) {
   const Extent& extent = write.extent;
   BlockMap& blocks = layers_.at(select_layer(layer));
   for (const std::uint64_t boundary : {extent.first_block, extent.get_end_block()}) {
@@ -94,19 +104,21 @@ void ReferenceMember::merge(const ReferenceWrite& write, bool is_repair, Sequenc
        ++piece) {
     const Sequence present = piece->second.extent.sequence;
     if (present < extent.sequence || (is_repair && present == extent.sequence)) {
-      piece->second = write;
+      piece->second = {write, piece->second.sequence_min};
     }
+    if (!may_omit)
+      piece->second.sequence_min = std::max(piece->second.sequence_min, extent.sequence);
   }
 }
 
-bool ReferenceMember::may_omit_trim(Sequence layer, std::uint64_t block_index) const {
-  const Extent& extent =
-      std::prev(layers_.at(select_layer(layer)).upper_bound(block_index))->second.extent;
-  return role_ == MemberRole::kReplica && extent.kind == ExtentKind::kTrim;
+Sequence ReferenceMember::get_sequence_min(Sequence layer, std::uint64_t block_index) const {
+  const Piece& piece = std::prev(layers_.at(select_layer(layer)).upper_bound(block_index))->second;
+  return is_visible(piece) ? piece.sequence_min : Sequence{};
 }
 
 unsigned ReferenceMember::adopt_omitted_trims(Sequence layer,
-                                              const std::vector<Extent>& stored_extents) {
+                                              const std::vector<Extent>& stored_extents,
+                                              Sequence after_sequence) {
   BlockMap& blocks = layers_.at(select_layer(layer));
   for (const Extent& extent : stored_extents) {
     for (const std::uint64_t boundary : {extent.first_block, extent.get_end_block()}) {
@@ -114,15 +126,14 @@ unsigned ReferenceMember::adopt_omitted_trims(Sequence layer,
     }
   }
   unsigned count = 0;
-  for (auto& [block_index, write] : blocks) {
-    if (!may_omit_trim(layer, block_index)) continue;
-    const auto stored =
+  for (auto& [block_index, piece] : blocks) {
+    const auto next =
         std::ranges::upper_bound(stored_extents, block_index, {}, &Extent::get_end_block);
-    if (stored == stored_extents.end() || stored->first_block > block_index) {
-      write = {};
-      ++count;
-    } else if (stored->kind == ExtentKind::kTrim && stored->sequence < write.extent.sequence) {
-      write = {*stored};
+    const bool is_stored = next != stored_extents.end() && next->first_block <= block_index;
+    if (is_stored && next->kind != ExtentKind::kTrim) continue;
+    const Extent stored = is_stored ? *next : Extent{.sequence = after_sequence};
+    if (piece.sequence_min <= stored.sequence && stored.sequence < piece.extent.sequence) {
+      piece.extent = stored;
       ++count;
     }
   }

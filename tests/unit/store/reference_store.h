@@ -27,11 +27,13 @@ class ReferenceMember {
   void fork_from(const ReferenceMember& parent, Sequence origin);
 
   // Copies from `stored_extents`, the store's listing of `layer`, each range in which it has no
-  // extent or an older trim in place of a large trim. Returns the count of those ranges.
-  unsigned adopt_omitted_trims(Sequence layer, const std::vector<Extent>& stored_extents);
+  // extent or an older trim, if get_sequence_min allows that. Returns the count of those ranges.
+  // The listing lacks the extents up to `after_sequence`.
+  unsigned adopt_omitted_trims(Sequence layer, const std::vector<Extent>& stored_extents,
+                               Sequence after_sequence = {});
 
-  // Whether StoreOptions::omits_empty_trims allows the block to lack its latest write.
-  bool may_omit_trim(Sequence layer, std::uint64_t block_index) const;
+  // The lowest sequence that StoreOptions::omits_empty_trims allows the block to have.
+  Sequence get_sequence_min(Sequence layer, std::uint64_t block_index) const;
   MemberRole get_role() const { return role_; }
   BlockInfo read_block(Sequence layer, std::uint64_t block_index) const;
   // The result is in the form of join_extents.
@@ -44,9 +46,15 @@ class ReferenceMember {
   std::map<Sequence, SnapshotId> snapshot_ids;
 
  private:
-  // Each write holds from its key, a block index, up to the next key.
-  using BlockMap = std::map<std::uint64_t, ReferenceWrite>;
+  struct Piece : ReferenceWrite {
+    // The highest sequence of its writes, except for a replica's trims from the tail. A stale
+    // replica needs that write or a later one to replace its data.
+    Sequence sequence_min{};
+  };
+  // Each piece holds from its key, a block index, up to the next key.
+  using BlockMap = std::map<std::uint64_t, Piece>;
 
+  void apply_write(const ReferenceWrite& write, bool is_repair, Sequence layer, bool may_omit);
   void add_snapshot(const Extent& marker);
   Sequence select_layer(Sequence layer) const;
   bool is_visible(const ReferenceWrite& write) const;
