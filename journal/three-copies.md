@@ -100,18 +100,22 @@ On the rpc transport, at a load of 70, three runs gave 334, 375 and 261 µs agai
 changed for that. `bench/main-job --copies 3` ran to its end there with two nodes killed together, but its generator was up to 20 ms late, so it says
 nothing about the budgets.
 
-On a quiet machine with pinned, polling shards and no steal time, one run had a write p50 of 68.1 µs against 60.7, a ratio of 1.12. Reads took 109 and 108 µs, and
-the longest request beside the two kills 55 ms.
+On a quiet machine with pinned, polling shards and no steal time, two runs had a write p50 of 68.1 and 77.3 µs against 60.7 and 72.2: ratios of 1.12 and 1.07.
+The ratio of reads was 1.01, and the longest request beside the two kills took 55 and 56 ms.
 
-One run of `bench/main-job --copies 3` there, with 0.3 s of steal time, **missed the budgets**. Admission refused 105 of the 308 volumes even at
-`capacity_iops_min = 160000`, so the run had no aggressors and 17,900 IOPS. The generator's p99 lateness was at most 76 µs.
+`bench/main-job --copies 3` **missed the budgets** there. At its `capacity_iops_min = 160000`, admission refused 105 of the 308 volumes, so the first run had
+no aggressors and 17,900 IOPS. The second had 400,000, all volumes, and 175,000 to 452,000 IOPS beside aggressors. Their steal times were 0.3 and 3.3 s, and the
+generator's p99 lateness at most 113 µs.
 
-| Worst p99 ÷ budget | 70% reads | 30% reads | Longest request, ms |
-|---|---|---|---|
-| All nodes up, two phases each | 1.16, 1.07 | 1.19, 1.25 | 4.5 |
-| Two nodes killed together, and started 2 s later | 11.3: 56 ms for standard writes | 1.38 | 93 and 118 |
+| Worst p99 ÷ budget at 70%; 30% reads | First run | Second run |
+|---|---|---|
+| Alone | 1.16; 1.25 | 1.25; 1.43 |
+| Beside aggressors | | 1.29; 1.60 |
+| Two nodes killed together, and started 2 s later | 11.3; 1.38 | 8.3; 8.3 |
+| The longest request beside the kills, ms | 93; 118 | 77; 73 |
 
-The other cells are the premium databases' bursts, which reach their budget with two copies too. The cluster was healthy again after 1.4 s. The long requests were not traced.
+Ratios below 2 are the premium databases' bursts, which reach their budget with two copies too. The others are standard volumes' writes, with a p99 of 42 to 56 ms.
+That resembles [the 40 ms that a bulk write waits for a killed node](flow-control.md#what-remains), but was not traced.
 
 ## The risk of loss
 

@@ -33,8 +33,21 @@ With it, the script's worst phase with a node down had 0.17 to 0.68 budgets in t
 them failed all the same, with 1.8 and 3.9 budgets while all nodes were up. The host withheld 9 s of CPU time in that run, but
 also 11 s in one that passed.
 
-With [one transport](../one-transport.md), **the script fails again**, in one run on a quiet machine with 3.5 s of steal time in 1,489 s. It booked 66,470 IOPS. The p99 was
-0.12 budgets with all nodes up, 60 in the phase of the kill, and 18 with the node down. The lowest second had 1.77 times the reservation. The cause is not known.
+With [one transport](../one-transport.md), **the script fails again**. It booked 66,470 IOPS, and the lowest second had 1.77 times the reservation. Its
+latency half then ran alternately with e247a679, which has the previous transport. The machine ran nothing else, and a run used 650 to 870 s of CPU time.
+
+| Worst p99 ÷ budget | 70% reads | 30% | Kill | Node down | Longest request, ms | Steal time, s |
+|---|---|---|---|---|---|---|
+| e247a679 | 0.19 | 0.26 | **2.9** | 0.29 | 20 | 7.8 |
+| | 0.29 | 0.28 | **1.04** | **4.6** | 27 | 12.9 |
+| | 0.51 | 0.33 | 0.18 | 0.34 | 6.4 | 11.3 |
+| One transport: the whole script | 0.12 | 0.12 | **60** | **18** | | 3.5, for both halves |
+| One transport | 0.43 | **19** | **1.4** | 0.44 | 123 | 10.2 |
+| | **15** | 0.30 | **44** | **20** | 209 | 12.6 |
+| | **1.5** | 0.17 | **23** | 0.22 | 143 | 3.4 |
+
+So the previous transport misses too under such steal time, but the new one's stalls are several times as long, also with all nodes up. Those have no `busy` and no
+failover, and the generator's p99 lateness is below 0.12 ms. The cause is not known.
 
 A bound that follows the number of connections was considered. Admission precedes the attach, so it cannot know them.
 
