@@ -264,6 +264,7 @@ Each entry is named after the first script or test that showed its bug.
 - [An agent that served nothing counted as healthy](unresumed-export-counts-as-healthy.md)
 - [A disk that could be read but not written blocked a takeover for ever](unwritable-disk-blocks-takeover.md)
 - [An agent dropped each lease that it could not record](unwritable-state-directory.md)
+- [A map page was evicted before it was written](unwritten-page-evicted.md)
 - [The upgrade from 0.1.0 fenced a volume that had been repaired](upgrade-fences-repaired-volume.md)
 - [A very slow source stalled a shard's other copies](very-slow-source-stalls-other-copies.md)
 - [Waiting attaches blocked every command of the agent](waiting-attaches-block-agent-commands.md)

@@ -224,8 +224,10 @@ Task TreeMerger::merge_page(Subtree& subtree, Key first_key) {
   const Address old_address = subtree.entry.pointer.address;
   replace_page(subtree, old_page.has_page() ? old_page.get_bytes() : Bytes{}, std::move(page),
                is_admitted);
-  // Only the merge has used the old page, so it need not displace another.
-  if (was_exclusive && !is_admitted && subtree.entry.pointer.address != old_address) {
+  // Only the merge has used the old page, so it need not displace another. Readers still reach it
+  // through the layer's old root, so it must stay until the device has it.
+  if (was_exclusive && !is_admitted && subtree.entry.pointer.address != old_address &&
+      !store_.cache.is_unwritten(old_address)) {
     old_page = {};
     store_.cache.evict(old_address);
   }

@@ -532,6 +532,11 @@ TEST(StoreModelTest, MatchesReferenceWithRepeatedTrims) {
   run_seeds(true, StoreOptions{}.journal_threshold, /*repeats_trims=*/true);
 }
 
+// In this run a listing reaches a page that one checkpoint has both created and replaced.
+TEST(StoreModelTest, ReplacedPageIsReadableBeforeItIsWritten) {
+  ModelRun(396, true, StoreOptions{}.journal_threshold).run_operations();
+}
+
 TEST(StoreModelTest, SeedReproducesRun) {
   EXPECT_EQ(ModelRun(5, true, 1).run_operations(), ModelRun(5, true, 1).run_operations());
 }
