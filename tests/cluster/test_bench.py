@@ -85,7 +85,7 @@ FAULT_PHASES = """
 [[phase]]
 name = "faults"
 warm_up = "100ms"
-duration = "2s"
+duration = "5s"
 fault = [
   { at = "200ms", action = "pause", node = 1 },
   { at = "400ms", action = "resume", node = 1 },
