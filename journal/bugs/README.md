@@ -220,7 +220,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A bad sector that is slow to fail is never repaired](slow-bad-sector-is-never-repaired.md)
 - [One disk took its node's healthy shards down](slow-disk-stops-heartbeats.md)
 - [Slow requests escaped the backlog limit](slow-requests-escape-backlog-limit.md)
-- [A storm of probes makes a fully booked cluster miss its budget](probe-storm.md)
+- [A storm of probes made a fully booked cluster miss its budget](probe-storm.md)
 - [One slow source stalled a shard's other copies](slow-source-stalls-other-copies.md)
 - [Small writes waited behind their volume's large writes](small-requests-wait-behind-own-large-write.md)
 - [Small writes waited behind their volume's throttled large write](small-writes-wait-behind-throttled-write.md)

@@ -1,6 +1,6 @@
-# A storm of probes makes a fully booked cluster miss its budget
+# A storm of probes made a fully booked cluster miss its budget
 
-Open. A fix was measured, but has not run through the tests or the main job, and is not in the code.
+Fixed. `ProbeStormTest` reproduces it on simulated time.
 
 ## The problem
 With the new transport, four fully booked nodes with 300 clients had a worst p99 of 4 to 177 budgets. The previous
@@ -23,11 +23,27 @@ failovers (there were none), and TCP and lost packets (both came later).
 | The same, only for the detector's rounds | 57, 0.2; 7.8 with all nodes up | up to 324 |
 | The shard skips more answers to probes | 2.5 | 90 |
 
-The second row had at most 0.2 budgets in all other phases. It has three changes:
+The second row had at most 0.2 budgets in all other phases.
 
-1. `ServerConnection::complete_header` puts `min(bit_width(connection_count / 64), 7)` in bits 5 to 7 of `flags`.
-2. `ClientConnection::on_arrival` keeps that exponent.
-3. `get_timeout` uses `kTimeoutMin * (1 << exponent)`.
+## The fix
+The shard puts `bit_width(connection_count / 64)` in three bits of every packet, and the client doubles its 250 µs that often: 2 ms
+with 300 connections. Hedges are then later too, so only the connections with a request in a period of 62 ms count. The count falls by
+an eighth in each period, and only a request starts one, because a stall would otherwise lower the timeout just before the queue drains.
 
-That is 2 ms with 300 connections, and no change below 64. Hedges are then later too, which may harm budgets of 1 ms;
-counting only the active connections would limit that. The steep tail of `bench/fan-in --case limit` may have the same cause.
+The simulator had never shown the storm, since its packets cost a shard no time. The test gives each 14 µs, at half of that capacity. After
+one stall of 3 ms, the old code had answered 14,600 of 33,000 requests at the end of the test, and the new one has a p99 of 2.4 ms.
+
+## A second storm, on a slow network
+The same test with 150 clients of 30 requests a second, a round trip of 3 to 20 ms, and 50 µs for a packet. Stalls of a second are harmless
+there: one costs 7 probes for each connection. But jitter that *begins* after the handshake is not. It reorders the packets, which looks
+like loss, and a lossy path has no backoff and learns no timeout.
+
+| When the round trip rises from 50 µs | Probes in the first second, for 13,500 requests | The next second's p99 | Other tests |
+|---|---|---|---|
+| The first fix alone | 352,000 | 1.6 s | |
+| Every 16 probes beyond the replies double the minimum timeout | 42,000 | 19 ms | At 30% loss, writes took 684 ms instead of under 400; a false failover |
+| Only probes whose answers took longer than the timeout count | 160,000 | 1.7 s | Pass |
+| **Only probes during a silence count: 16, and then every 8** | about 45,000 | Below 21 ms | Pass |
+
+The third row failed because a queue delays the very answers that would end it. Hedges and bypasses needed no change: they have a budget
+of an eighth of the requests, and need an answer of the other replica.

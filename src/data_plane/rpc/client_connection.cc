@@ -17,6 +17,10 @@ constexpr Duration kTcpDelay = 100ms;
 constexpr std::uint32_t kDiscoverySweepCountMax = 64;
 constexpr std::uint8_t kBackoffCountMax = 24;
 constexpr int kLossCountMax = 8;
+// Each step of excess probes but the first doubles the minimum timeout. Reordering looks like loss,
+// which suspends the other backoff. See journal/bugs/probe-storm.md.
+constexpr int kExcessProbeCountStep = 8;
+constexpr int kExcessProbeCountMax = 10 * kExcessProbeCountStep;
 // Requests that are more than this many sharing delays apart would seldom share a packet.
 constexpr int kSharingIntervalFactor = 4;
 
@@ -118,7 +122,10 @@ void ClientConnection::on_arrival(const Arrival& arrival) {
   window_.record_packets(arrival.ack.acknowledged_packet_count + 1, lost_count);
   if ((header.flags & kFlagWindowFull) != 0 || sender_.is_window_full())
     window_.record_full_window();
-  if (arrival.is_newest) credit_bytes_ = header.window_kib * 1024U;
+  if (arrival.is_newest) {
+    credit_bytes_ = header.window_kib * 1024U;
+    timeout_exponent_ = header.flags >> kTimeoutExponentShift;
+  }
   sender_.set_window_bytes(std::min(window_.get_bytes(), credit_bytes_));
 
   update_path(arrival);
@@ -142,6 +149,7 @@ void ClientConnection::on_message(const Message& message) {
   const std::size_t index = get_index(message.urgency);
   if (unanswered_counts_[index] == 0) return report_violation();
   --unanswered_counts_[index];
+  excess_probe_count_ -= excess_probe_count_ > 0 ? 1 : 0;
   backoff_counts_[index] = 0;
   observer_.on_reply(message);
 }
@@ -160,6 +168,7 @@ void ClientConnection::on_sweep() {
   // A connection that the server ends at once, for example for lack of a proof, keeps backing off.
   if (get_time() >= hello_time_ + kSweepInterval) reconnect_backoff_.reset();
   recent_silence_count_ /= 2;
+  excess_probe_count_ /= 2;
   // Few packets would take minutes to lower a timeout that an earlier congestion has raised.
   if (!std::exchange(has_used_half_timeout_, false))
     for (Duration& timeout : timeouts_) timeout -= timeout / 4;
@@ -350,6 +359,7 @@ void ClientConnection::send_probe(const Path& path, std::size_t packet_bytes, st
 
 void ClientConnection::probe_server(std::size_t packet_bytes, std::uint8_t flags) {
   send_probe(path_, packet_bytes, flags);
+  if (timeout_count_ > 0 && excess_probe_count_ < kExcessProbeCountMax) ++excess_probe_count_;
   if (timeout_count_ == 0 ||
       (get_time() < silence_start_ + kTcpDelay && (uses_tcp() || tcp_answer_time_ == kNever)))
     return;
@@ -370,7 +380,9 @@ void ClientConnection::request_probe(bool is_padded) {
 
 Duration ClientConnection::get_timeout(Urgency urgency) const {
   const Duration round_trip = is_established_ ? window_.get_round_trip() : Duration{};
-  return std::max(timeouts_[get_index(urgency)], round_trip + round_trip / 4 + kTimeoutMin);
+  const Duration minimum = round_trip + round_trip / 4 + kTimeoutMin * (1 << timeout_exponent_);
+  const int backoff_count = std::max(excess_probe_count_ / kExcessProbeCountStep - 1, 0);
+  return std::max(timeouts_[get_index(urgency)], apply_backoff(minimum, backoff_count));
 }
 
 // Tracks a quantile: the timeout rises by 1/4 after each false alarm, and falls by 1/1024

@@ -30,7 +30,8 @@ class ConnectionObserver {
 // the window, the packet size and the path of both directions. It connects by itself.
 class ClientConnection final : public Connection {
  public:
-  // The time that a prompt reply may take beyond the round trip, before a probe asks for it.
+  // The time that a prompt reply may take beyond the round trip, before a probe asks for it. A
+  // server with many active connections multiplies it. See kTimeoutExponentShift.
   static constexpr Duration kTimeoutMin = 250us;
 
   ClientConnection(Client& client, const Endpoint& server, ConnectionObserver& observer);
@@ -124,6 +125,9 @@ class ClientConnection final : public Connection {
   TimePoint absence_end_;  // The core last returned from missing a deadline then.
   std::uint32_t credit_bytes_ = CongestionWindow::kInitialBytes;
   std::uint16_t server_status_ = 0;
+  std::uint8_t timeout_exponent_ = 0;  // From the server.
+  // The probes that followed an unanswered one, less the replies. Each sweep halves it.
+  std::uint8_t excess_probe_count_ = 0;
   std::uint8_t timeout_count_ = 0;  // Since the last packet.
   std::uint8_t recent_silence_count_ = 0;
   std::uint8_t recent_loss_count_ = 0;  // Packets that have shown a loss, less those that have not.

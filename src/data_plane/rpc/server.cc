@@ -1,6 +1,7 @@
 #include "data_plane/rpc/server.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace keel::rpc {
 namespace {
@@ -11,6 +12,8 @@ constexpr int kHandshakeBurstCount = 8;
 constexpr Duration kTimestampHoldTimeMax = kSweepInterval / 10;
 // A smaller batch shows that a queue is in the network, and that the core has time for answers.
 constexpr std::size_t kBusyBatchPacketCount = io::PacketPort::kBatchPacketCount / 2;
+// Fewer active connections than this have the minimum timeout.
+constexpr std::uint32_t kActiveConnectionCountStep = 64;
 
 }  // namespace
 
@@ -58,6 +61,7 @@ void ServerConnection::on_message(const Message& message) {
   if (is_closed_) return;
   if (!handler_) handler_ = server_.create_handler_(*this);
   if (message.urgency == Urgency::kPrompt) ++unanswered_prompt_count_;
+  server_.record_activity(*this);
   handler_->on_request(message);
 }
 
@@ -107,6 +111,7 @@ void ServerConnection::complete_header(PacketHeader& header) {
   const std::uint64_t free_bytes = bytes_max - std::min(2 * server_.held_bytes_, bytes_max);
   header.window_kib = std::min<std::uint64_t>(free_bytes / 8 / 1024, UINT16_MAX);
   header.server_status = server_.status_;
+  header.flags |= server_.get_timeout_exponent() << kTimeoutExponentShift;
   if (header.type == PacketType::kData) reply_time_ = get_time();
   if (has_large_loss_) header.flags |= kFlagLargeLoss;
   if (const Duration hold_time = get_time() - receive_time_; hold_time < kTimestampHoldTimeMax) {
@@ -174,6 +179,25 @@ void Server::set_status(std::uint16_t status) {
     if (connection != nullptr && get_time() < connection->receive_time_ + kSweepInterval)
       connection->request_ack();
   }
+}
+
+// Only a request starts a period, so a stall of the server does not lower the count.
+void Server::record_activity(ServerConnection& connection) {
+  if (get_time() >= period_start_ + kSweepInterval / 16) {
+    period_start_ = get_time();
+    ++period_number_;
+    period_connection_count_ = 0;
+    active_connection_count_ -= active_connection_count_ / 8;
+  }
+  if (std::exchange(connection.period_number_, period_number_) != period_number_)
+    active_connection_count_ = std::max(active_connection_count_, ++period_connection_count_);
+}
+
+// Behind a queue, every active connection probes once in its timeout, and also probes the other
+// members of its groups. Their sum must not sustain that queue. See journal/bugs/probe-storm.md.
+int Server::get_timeout_exponent() const {
+  return std::min<int>(std::bit_width(active_connection_count_ / kActiveConnectionCountStep),
+                       kTimeoutExponentMax);
 }
 
 void Server::on_packet(const PacketHeader& header, MutableBytes packet, const Path& source) {

@@ -69,6 +69,7 @@ class ServerConnection final : public Connection {
   bool has_large_loss_ = false;  // See kFlagLargeLoss.
   bool is_path_long_ = false;    // See kFlagLongPath.
   std::uint32_t unanswered_prompt_count_ = 0;
+  std::uint32_t period_number_ = 0;  // Server::period_number_ at the last request.
 
   const TimePoint start_time_;
   const Greeting hello_;
@@ -118,6 +119,8 @@ class Server final : public Multiplexer {
          HandlerFactory create_handler);
 
   void on_packet(const PacketHeader& header, MutableBytes packet, const Path& source) override;
+  void record_activity(ServerConnection& connection);
+  int get_timeout_exponent() const;
   void handle_hello(Bytes packet, const Path& source);
   // Returns zero if a handshake may start now, or else when its client should try again.
   Duration admit_handshake();
@@ -131,6 +134,10 @@ class Server final : public Multiplexer {
   const HandlerFactory create_handler_;
   std::uint16_t status_ = 0;
   std::uint64_t held_bytes_ = 0;
+  TimePoint period_start_ = kImmediately;
+  std::uint32_t period_number_ = 0;
+  std::uint32_t period_connection_count_ = 0;  // Those that have sent a request in this period.
+  std::uint32_t active_connection_count_ = 0;  // The decaying maximum of that count.
   TimePoint handshake_budget_time_;  // The admitted handshakes have used the budget up to it.
   TimePoint last_retry_time_;
   absl::flat_hash_map<Greeting, std::unique_ptr<ServerConnection>, GreetingHash> connections_;

@@ -1,0 +1,181 @@
+// Many clients probe the same servers, whose time for packets is limited.
+
+#include <deque>
+
+#include "data_plane/rpc/failure_detector.h"
+#include "unit/rpc/rpc_fixture.h"
+
+namespace keel::rpc {
+namespace {
+
+constexpr std::size_t kServerCount = 3;
+constexpr std::size_t kClientCoreCount = 10;
+
+Duration get_p99(const std::vector<Duration>& sorted) {
+  return sorted.at(sorted.size() * 99 / 100);
+}
+
+// One client's connections to all servers, with their FailureDetector.
+class Group {
+ public:
+  Group(ClientCore& core, const std::deque<EchoServer>& servers) : core_(core) {
+    for (std::size_t index = 0; index < kServerCount; ++index) {
+      Caller& caller = callers.emplace_back(core, servers[index].endpoint);
+      caller.on_event = [this] { core_.scheduler.get_timers().schedule(timer_, kImmediately); };
+      connections_[index] = &caller.connection;
+    }
+  }
+
+  std::deque<Caller> callers;
+
+ private:
+  void update_detector() {
+    core_.scheduler.get_timers().schedule(
+        timer_, detector_.update(connections_, /*quorum_count=*/2, core_.scheduler.get_time()));
+  }
+
+  ClientCore& core_;
+  FailureDetector detector_{/*failure_timeout=*/40ms};
+  std::array<ClientConnection*, kServerCount> connections_{};
+  Timer timer_{[this] { update_detector(); }};
+};
+
+class ProbeStormTest : public testing::Test {
+ protected:
+  ProbeStormTest() {
+    for (std::size_t index = 0; index < kServerCount; ++index)
+      servers.emplace_back(world, static_cast<HostId>(index));
+    for (std::size_t index = 0; index < kClientCoreCount; ++index)
+      cores.emplace_back(world, static_cast<HostId>(kServerCount + index));
+  }
+  ~ProbeStormTest() override {
+    EXPECT_THAT(world.violations, testing::IsEmpty());
+    world.network.set_packet_filter(nullptr);
+  }
+
+  void add_groups(std::size_t group_count) {
+    while (groups.size() < group_count) {
+      Group& group = groups.emplace_back(cores[groups.size() % kClientCoreCount], servers);
+      for (Caller& caller : group.callers) ASSERT_TRUE(caller.wait_until_established());
+    }
+  }
+
+  // The first `group_count` groups send requests to each server for about `duration`.
+  void start_requests(std::size_t group_count, Duration mean_interval, Duration duration) {
+    for (std::size_t index = 0; index < group_count; ++index) {
+      for (Caller& caller : groups[index].callers)
+        caller.start_open_loop({.service_time = 85us}, mean_interval, duration / mean_interval);
+    }
+  }
+
+  // Each server takes `packet_time` for each packet, in the order of their arrival.
+  void limit_packet_rate(Duration packet_time) {
+    world.network.set_packet_filter([this, packet_time](const simulation::Packet& packet) {
+      const auto index =
+          static_cast<std::size_t>(simulation::SimulatedNetwork::get_host(packet.destination));
+      if (index >= kServerCount) return true;
+      const TimePoint now = world.loop.get_time();
+      idle_times[index] = std::max(idle_times[index], now) + packet_time;
+      world.loop.schedule(idle_times[index] - now,
+                          [this, packet] { world.network.send_packet(packet); });
+      return false;
+    });
+  }
+
+  void set_one_way_latency(Duration minimum, Duration maximum) {
+    simulation::NetworkOptions options = TestWorld::get_default_options();
+    options.latency = {.minimum = minimum, .maximum = maximum, .outlier_probability = 0};
+    world.network.set_options(options);
+  }
+
+  // Each connection has 30 requests a second, with a round trip of 3 to 20 ms.
+  void start_slow_network(Duration duration) {
+    set_one_way_latency(1500us, 10ms);
+    limit_packet_rate(/*packet_time=*/50us);
+    start_requests(groups.size(), /*mean_interval=*/33ms, duration);
+  }
+
+  // Returns the sorted latencies of the requests that were answered since the last call.
+  std::vector<Duration> take_latencies() {
+    std::vector<Duration> latencies;
+    for (Group& group : groups) {
+      for (Caller& caller : group.callers)
+        std::ranges::copy(std::exchange(caller.latencies, {}), std::back_inserter(latencies));
+    }
+    std::ranges::sort(latencies);
+    return latencies;
+  }
+
+  std::uint64_t get_probe_count() const {
+    std::uint64_t count = 0;
+    for (const ClientCore& core : cores) count += core.client.get_statistics().probe_count;
+    return count;
+  }
+  Duration get_timeout() const { return groups[0].callers[0].connection.get_timeout(); }
+
+  TestWorld world;
+  std::deque<EchoServer> servers;
+  std::deque<ClientCore> cores;
+  std::deque<Group> groups;
+  std::array<TimePoint, kServerCount> idle_times{};
+};
+
+// The servers are half busy, so the queue of a stall ends after as long again.
+TEST_F(ProbeStormTest, ShortStallOfAServerWith300ClientsLeavesNoLongerQueue) {
+  add_groups(300);
+  start_requests(300, /*mean_interval=*/8ms, /*duration=*/400ms);
+  world.loop.run_for(50ms);
+  limit_packet_rate(/*packet_time=*/14us);
+  world.loop.run_for(50ms);
+  idle_times[0] = world.loop.get_time() + 3ms;
+  world.loop.run_for(200ms);
+  const std::vector<Duration> latencies = take_latencies();
+  ASSERT_GT(latencies.size(), 30'000);
+  EXPECT_LE(to_microseconds(latencies.back()), 4000);
+  EXPECT_LE(to_microseconds(get_p99(latencies)), 3000);
+}
+
+TEST_F(ProbeStormTest, OnlyActiveConnectionsLengthenTheTimeout) {
+  add_groups(300);
+  start_requests(30, /*mean_interval=*/8ms, /*duration=*/100ms);
+  world.loop.run_for(100ms);
+  EXPECT_LE(to_microseconds(get_timeout()), 400);
+
+  start_requests(300, /*mean_interval=*/8ms, /*duration=*/200ms);
+  start_requests(1, /*mean_interval=*/8ms, /*duration=*/2s);
+  world.loop.run_for(200ms);
+  EXPECT_GE(to_microseconds(get_timeout()), 2000);
+  world.loop.run_for(1500ms);
+  EXPECT_LE(to_microseconds(get_timeout()), 400);
+}
+
+TEST_F(ProbeStormTest, OnsetOfJitterFarAboveTheTimeoutDelaysRequestsOnlyBriefly) {
+  add_groups(150);
+  start_slow_network(/*duration=*/2s);
+  world.loop.run_for(1s);
+  EXPECT_LE(get_probe_count(), 4 * take_latencies().size());
+  world.loop.run_for(1s);
+  EXPECT_LE(to_microseconds(get_p99(take_latencies())), 21'000);
+}
+
+TEST_F(ProbeStormTest, StallsOfASecondOnASlowNetworkAddFewProbes) {
+  set_one_way_latency(1500us, 10ms);
+  add_groups(150);
+  start_slow_network(/*duration=*/3500ms);
+  world.loop.run_for(1s);
+  take_latencies();
+  const std::uint64_t initial_probe_count = get_probe_count();
+  for (simulation::Process* const process : {&servers[0].process, &cores[0].process}) {
+    process->set_paused(true);
+    world.loop.run_for(1s);
+    process->set_paused(false);
+  }
+  EXPECT_LE(get_probe_count() - initial_probe_count, take_latencies().size() / 4);
+  world.loop.run_for(200ms);
+  take_latencies();
+  world.loop.run_for(300ms);
+  EXPECT_LE(to_microseconds(get_p99(take_latencies())), 21'000);
+}
+
+}  // namespace
+}  // namespace keel::rpc
