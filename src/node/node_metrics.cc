@@ -76,6 +76,9 @@ void add_node_metrics(MetricSet& metrics, const std::string& node_name, const No
     add_load_metrics(metrics, shard.heartbeat, labels);
     metrics.add_counter("keel_shard_map_misses_total", "Map pages that reads had to wait for.",
                         shard.map_miss_count, labels);
+    metrics.add_counter("keel_shard_work_seconds_total",
+                        "Time in which the shard's core had work. Its rate is the utilization.",
+                        metrics::to_seconds(shard.busy_time), labels);
     add_store_metrics(metrics, shard.heartbeat, labels);
     add_recovery_metrics(metrics, shard, labels);
     add_network_metrics(metrics, shard.network.server, add_label(labels, "role", "server"));

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/logging/log.h"
+#include "common/reactor/busy_time.h"
 #include "common/reactor/socket_setup.h"
 #include "data_plane/shard/inventory.h"
 #include "keel/status.h"
@@ -299,6 +300,7 @@ ShardReport ShardRunner::build_report() const {
       .is_serving = shard_ != nullptr,
       .recovery_budget = recovery_budget_,
       .map_miss_count = store_->get_map_miss_count(),
+      .busy_time = reactor::get_thread_busy_time(),
       .network = shard_ != nullptr ? shard_->get_network_statistics() : shard::NetworkStatistics{}};
 }
 

@@ -22,6 +22,7 @@ struct ShardReport {
   std::optional<api::OfflineShard> offline;  // If it is set, `heartbeat` is unused.
   RecoveryBudget recovery_budget;
   std::uint64_t map_miss_count = 0;
+  Duration busy_time{};
   shard::NetworkStatistics network;
   TimePoint time = BootClock::now();
   std::optional<api::StoreInventory> inventory;

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "common/reactor/busy_time.h"
 #include "common/reactor/socket.h"
 #include "common/reactor/socket_setup.h"
 #include "common/reactor/udp_port.h"
@@ -14,6 +15,12 @@ namespace keel::reactor {
 namespace {
 
 constexpr rlim_t kDescriptorTableSize = 65'536;
+
+struct ThreadLoad {
+  Duration busy_time{};
+  bool has_worked = false;  // In the previous iteration.
+};
+thread_local ThreadLoad thread_load;
 
 // Linux doubles the table when it is full, and in a process with threads that call waits about 30
 // ms for a grace period. It must not be the accept or the connect of a polling thread.
@@ -25,6 +32,8 @@ void grow_descriptor_table(const FileDescriptor& descriptor) {
 }
 
 }  // namespace
+
+Duration get_thread_busy_time() { return thread_load.busy_time; }
 
 Reactor::Reactor(const ReactorOptions& options)
     : spin_policy_(options.is_spinning, options.idle_spin),
@@ -85,8 +94,13 @@ std::unique_ptr<Watch> Reactor::watch_descriptor(int descriptor, io::SocketObser
 bool Reactor::run_once(Duration max_wait) {
   bool has_worked = wait_for_events(max_wait);
   has_worked |= run_tasks();
-  iteration_time_ = BootClock::now();
+  const TimePoint previous_time = std::exchange(iteration_time_, BootClock::now());
+  // An iteration that follows one with work never blocks.
+  ThreadLoad& load = thread_load;
+  if (load.has_worked && previous_time != TimePoint{})
+    load.busy_time += iteration_time_ - previous_time;
   has_worked |= run_pollers(iteration_time_);
+  load.has_worked = has_worked;
   spin_policy_.record_iteration(iteration_time_, has_worked);
   return has_worked;
 }

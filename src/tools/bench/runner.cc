@@ -248,6 +248,7 @@ void Runner::run_phase(const Phase& phase) {
   if (part_writer_) part_writer_->write_phase(report_, results);
   PhaseReport report = summarize_phase(phase, results, report_.find_phase(phase.baseline));
   report.recovery = recovery;
+  report.worker_utilizations = workers_->get_utilizations();
   report.health_wait = health_wait;
   report.start_time = schedule.measurement_start;
   report.faults = std::move(faults);

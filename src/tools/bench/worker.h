@@ -45,6 +45,9 @@ class Worker {
     return failover_counts_[volume_index];
   }
 
+  // Returns the part of the last run_loads in which the thread's Reactor had work.
+  double get_utilization() const { return utilization_; }
+
  private:
   std::future<void> post_task(std::function<void()> function);
   void run_thread();
@@ -53,6 +56,7 @@ class Worker {
 
   std::vector<std::string> volume_names_;
   std::vector<std::uint64_t> failover_counts_;
+  double utilization_ = 0;
   std::unique_ptr<Generator> generator_;  // Outlives the requests that transport_ holds.
   std::unique_ptr<Transport> transport_;
   std::packaged_task<void()> task_;

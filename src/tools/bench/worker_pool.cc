@@ -92,4 +92,11 @@ std::vector<VolumeResult> WorkerPool::get_results() const {
   return results;
 }
 
+std::vector<double> WorkerPool::get_utilizations() const {
+  std::vector<double> utilizations;
+  utilizations.reserve(workers_.size());
+  for (const auto& worker : workers_) utilizations.push_back(worker->get_utilization());
+  return utilizations;
+}
+
 }  // namespace keel::bench

@@ -65,6 +65,8 @@ class WorkerPool {
                      Duration timeline_duration = {});
   // Returns the results of the volumes that had a load, in the order of `volumes`.
   std::vector<VolumeResult> get_results() const;
+  // Returns each worker's Worker::get_utilization.
+  std::vector<double> get_utilizations() const;
 
  private:
   struct Assignment {

@@ -117,6 +117,7 @@ struct PhaseReport {
   std::vector<GroupReport> groups;
   LoadReport total;
   LatencySummary generator_lateness;
+  std::vector<double> worker_utilizations;  // Empty in a report that is merged from parts.
 
   // Returns the pool that is highest against its budget or, without budgets, in absolute terms.
   const PoolReport* find_worst_pool(Operation operation) const;

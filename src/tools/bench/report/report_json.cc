@@ -109,6 +109,7 @@ Json encode(const PhaseReport& report) {
           {"worst_read_pool", encode(report.find_worst_pool(Operation::kRead))},
           {"worst_write_pool", encode(report.find_worst_pool(Operation::kWrite))},
           {"generator_lateness", encode(report.generator_lateness)},
+          {"worker_utilizations", report.worker_utilizations},
           {"groups", encode(report.groups)}};
 }
 
