@@ -42,10 +42,36 @@ A backup may have the wrong layout, in either direction. Only a holder that the 
 | Two | Four members | Nothing. Any two that are chosen have one in common with three of four |
 | Two | Five members | A pair would leave three to the holder. Five members in five failure domains therefore make it three copies |
 | Three | Two, and the leaving members are deleted | Three of five remain, all of which are needed until the others are rebuilt. If one is lost too, it takes the effect log or a salvage: without the log, that looks like three losses among five |
-| Three | Two, and both leaving members still exist | If the log or the backup shows the conversion, only three members are chosen |
+| Three | Two, and both leaving members still exist | The next takeover needs four promises; see below |
 
-One case is left. It takes a backup from before the request, no effect log, both leaving members still on their stores, and a holder that
-has the answer, has accepted no view since, and reaches no controller until the restore has ended.
+## Four faults of the first version
+
+A model that reviewed it listed them. Each now has a test in `conversion_test.cc`.
+
+**A split brain after a restore without logs.** The holder has the answer, but no view since, and reaches no controller. All five members exist
+and have the same view, so the restore finds three copies. A new holder then served with A, C and the second witness, and the old one with B and
+the first witness. The test showed both writing.
+
+| Option | Result |
+|---|---|
+| Choose only three members (the first version, if it knew of the conversion) | Safe only if they are the three replicas, and a ranking by views may pick a witness |
+| Always choose the three replicas | Safe, but a degraded stripe loses the witnesses that have its latest writes, and each stripe leaves two orphans |
+| A bit in the view identifiers of a holder that has asked for the swap | A later lease overwrites it with its promises |
+| The next takeover needs four promises (chosen) | One member is no quorum in either layout. It is the rule after a power loss, except that silence never ends the wait |
+
+**The last good replica was removed.** An idle holder asked for the swap without contacting anyone, so two replicas that had died in the
+5 s before the command stayed. My first guess was a check in the swap's transaction, but the leader already cancels a removal once it knows
+of a failure; the gap was what nobody knew yet. Now the leaving replica first leaves the view, as every replaced member does, which both other
+replicas must accept. That also closed a case that no list had: with the leaving witness deleted and the replica not yet, a restore saw three
+equally current replicas, and could pair the leaving one with one that stays. Failures between that view and the swap remain possible, so the replica is kept
+until the stripe has served without it, and a salvage can use it.
+
+**Two lost replicas or witnesses in five failure domains.** The removal waited for a rebuild, which had no domain. A lost member may now
+stay if its replacement lacks capacity. A rebuild still goes first where it can, because the removal takes away a live member.
+
+**A replica and the witness down before the second witness exists.** [The replacement of a witness](witness-replacement.md) was written for
+"one replica of two copies". Its argument holds for any set that is one short of a majority and has a current replica, so a stripe with three copies now
+also continues with two members.
 
 ## Checks
 

@@ -187,12 +187,6 @@ def test_two_copies_continue_without_a_replica_and_the_witness(start_cluster, fa
     assert witness not in cluster.get_stripe_nodes("data")
 
 
-class PendingError(Exception):
-    pass
-
-
-@pytest.mark.xfail(reason="a conversion needs all members that stay, and they need a fifth node",
-                   raises=PendingError, strict=True)
 def test_conversion_to_two_copies_ends_after_the_loss_of_two_replicas(start_cluster):
     cluster = start_cluster(media="ram", nodes=5)
     disk = create_three_copies(cluster)
@@ -202,16 +196,12 @@ def test_conversion_to_two_copies_ends_after_the_loss_of_two_replicas(start_clus
                "two nodes are down")
     for node in cluster.get_stripe_nodes("data")[:2]:
         cluster.run_keel("node", "remove", node)
-    result = cluster.run_keel("volume", "update", "data", "--copies=2", "--wait=5",
-                              expected_exit_code=None)
+    cluster.run_keel("volume", "update", "data", "--copies=2", "--wait", TIMEOUT_SECONDS - 10)
+    cluster.wait_until_healthy()
+    cluster.run_dev("kill", cluster.get_stripe_nodes("data")[0])
     disk.verify_volume()
-    if "still pending" in result.stderr:
-        raise PendingError
-    assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.xfail(reason="a stripe without its second witness needs three of its four members",
-                   raises=PendingError, strict=True)
 def test_conversion_to_three_copies_continues_without_a_replica_and_the_witness(start_cluster):
     cluster = start_cluster(media="ram", nodes=5)
     disk = create_filled_volume(cluster)
@@ -234,8 +224,7 @@ def test_conversion_to_three_copies_continues_without_a_replica_and_the_witness(
     wait_until(lambda: sum(node["is_up"] for node in cluster.query_json("node", "list")) == 3,
                "two nodes are down")
     cluster.run_keel("node", "activate", spare_node)
-    deadline = time.monotonic() + 5
+    deadline = time.monotonic() + TIMEOUT_SECONDS
     while not disk.handle.aio_command_completed(cookie):
-        if time.monotonic() > deadline:
-            raise PendingError
+        assert time.monotonic() < deadline, "the write did not complete"
         disk.handle.poll(100)

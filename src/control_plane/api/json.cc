@@ -89,7 +89,7 @@ KEEL_JSON_FIELDS(wire::StripeGrant, capability, signature, endpoints, membership
                  needs_inspection, volume_size_bytes, avoided_slot, p99_budget_us, last_snapshot_id,
                  is_snapshot_pending, member_progress, member_signatures, attach_epoch,
                  is_handover_requested, is_progress_complete, abandoned_members, first_generations,
-                 given_up_slots, standby, leaving_slots, snapshot_barrier);
+                 given_up_slots, standby, leaving_slots, snapshot_barrier, may_have_two_copies);
 KEEL_JSON_FIELDS(wire::Lease, volume_id, lease_epoch, size_bytes, volume_key, is_takeover, stripes,
                  holder, volume_name, tenant, base_snapshots, is_standby, lineage_id);
 KEEL_JSON_FIELDS(LeaseDigest, digest);

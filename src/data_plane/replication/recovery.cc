@@ -35,7 +35,7 @@ std::optional<Quorum> Recovery::restore_redundancy() {
   const std::uint32_t replaced_slot = capability.replaced_slot;
   SlotSet stale_slots = list_stale_slots();
   if (const std::optional<SlotSet> leaving_slots = group_.get_grant().leaving_slots) {
-    remove_copy(*leaving_slots);
+    if (const auto smaller = remove_copy(*leaving_slots)) return smaller;
     return rejoin_member(stale_slots - *leaving_slots);
   }
   removal_round_.reset();
@@ -63,10 +63,7 @@ std::optional<Quorum> Recovery::restore_redundancy() {
     }
   }
   if (avoided_slot) {
-    const SlotSet witness_slots = group_.filter_slots(
-        group_.get_layout().get_witnesses(),
-        [&](const MemberLink& witness) { return can_sync(group_, witness) && !witness.is_full; });
-    if (const auto other = exclude_member(*avoided_slot, witness_slots)) return other;
+    if (const auto other = exclude_member(*avoided_slot, list_ready_witnesses())) return other;
   }
   return rejoin_member(stale_slots);
 }
@@ -76,6 +73,12 @@ SlotSet Recovery::list_stale_slots() const {
   if (quorum.is_clean()) return {};
   return group_.filter_slots(quorum.get_excluded_members(), [](const MemberLink& link) {
     return !link.is_witness || !link.is_full;
+  });
+}
+
+SlotSet Recovery::list_ready_witnesses() const {
+  return group_.filter_slots(group_.get_layout().get_witnesses(), [&](const MemberLink& witness) {
+    return can_sync(group_, witness) && !witness.is_full;
   });
 }
 
@@ -109,16 +112,28 @@ void Recovery::replace_witness() {
 }
 
 // The leaving replica may have the only good copy of a block, so it must have been asked for that.
-void Recovery::remove_copy(SlotSet leaving_slots) {
-  const SlotSet replica_slots = group_.get_layout().get_replicas() - leaving_slots;
-  if (!(replica_slots - group_.get_quorum().get_slots()).empty()) return;
+// It then leaves the quorum. That view shows that the other replicas are still alive, and tells a
+// restore which of them stay.
+std::optional<Quorum> Recovery::remove_copy(SlotSet leaving_slots) {
+  const QuorumLayout layout = group_.get_layout();
+  const Quorum quorum = group_.get_quorum();
+  const SlotSet remaining_slots =
+      layout.get_members() - leaving_slots - group_.get_grant().given_up_slots;
+  const SlotSet replica_slots = remaining_slots & layout.get_replicas();
+  if (!(replica_slots - quorum.get_slots()).empty() ||
+      (remaining_slots & quorum.get_slots()).size() < kCopyCountMin)
+    return std::nullopt;
   if (group_.filter_slots(replica_slots, &MemberLink::has_corrupt_blocks).empty()) {
     removal_round_.reset();
   } else {
     if (!removal_round_) removal_round_ = repair_.get_round_number();
-    if (!repair_.is_exhausted(*removal_round_)) return;
+    if (!repair_.is_exhausted(*removal_round_)) return std::nullopt;
   }
+  // Without a witness, a majority needs the leaving replica.
+  if (quorum.contains(leaving_slots.front()) && remaining_slots != replica_slots)
+    return exclude_member(leaving_slots.front(), list_ready_witnesses());
   group_.request_swap();
+  return std::nullopt;
 }
 
 // The rejoin of another member is shorter, so it goes first. It does not interrupt the candidate,

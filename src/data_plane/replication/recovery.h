@@ -40,6 +40,8 @@ class Recovery {
  private:
   // Returns the excluded members that a degraded quorum lacks.
   SlotSet list_stale_slots() const;
+  // Returns the witnesses that can take the writes of a replica that leaves the quorum.
+  SlotSet list_ready_witnesses() const;
   // Returns the one of `slots` that is to rejoin next, or null.
   MemberLink* find_rejoining_member(SlotSet slots) const;
   // Returns a replica of the quorum from which the member in `slot`, or its candidate, can sync.
@@ -49,7 +51,8 @@ class Recovery {
   std::optional<Quorum> exclude_member(std::uint32_t slot, SlotSet witness_slots = {}) const;
   void replace_witness();
   // Asks for the swap that leaves two copies, once the stripe can do without `leaving_slots`.
-  void remove_copy(SlotSet leaving_slots);
+  // Returns a quorum to propose before that, if any.
+  std::optional<Quorum> remove_copy(SlotSet leaving_slots);
   bool may_replace_replica(std::uint32_t replaced_slot, SlotSet stale_slots) const;
   std::optional<Quorum> replace_replica(std::uint32_t replaced_slot);
   std::optional<Quorum> rejoin_member(SlotSet stale_slots);

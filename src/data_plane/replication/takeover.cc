@@ -84,6 +84,7 @@ bool Takeover::can_trust_promises(SlotSet slots) const {
 
 SlotSet Takeover::get_trusted_slots() const {
   const wire::StripeGrant& grant = group_.get_grant();
+  if (grant.may_have_two_copies) return {};
   if (grant.is_progress_complete || grant.capability.is_read_only != 0) return get_promised_slots();
   return get_promised_slots().filter(
       [&](std::uint32_t slot) { return members_[slot].promise->is_confirmed; });

@@ -20,40 +20,45 @@ std::optional<Quorum> WitnessReplacement::choose_quorum(bool has_requests) {
   needs_witness_ = stall_->has_requests && group_.get_time() >= request_time;
   if (!needs_witness_ || !group_.get_link_slots().contains(kCandidateSlot)) return std::nullopt;
   const MemberLink& candidate = group_.get_link(kCandidateSlot);
-  if (!candidate.is_witness || !candidate.is_available()) return std::nullopt;
-  return Quorum{kTwoCopies, {stall_->surviving_slot, kCandidateSlot}};
+  if (!candidate.is_witness || !candidate.is_available() ||
+      stall_->surviving_slots.contains(group_.get_role_slot(candidate)))
+    return std::nullopt;
+  return Quorum{stall_->layout, stall_->surviving_slots.with(kCandidateSlot)};
 }
 
 // A late member counts, because it may be rated as silent only after seconds. One that answers with
 // errors, such as a full one, does not.
 std::optional<WitnessReplacement::Stall> WitnessReplacement::detect_stall() const {
-  if (group_.get_layout() != kTwoCopies || !group_.has_served() ||
-      group_.get_grant().capability.is_read_only != 0) {
-    return std::nullopt;
-  }
-  const SlotSet slots = group_.filter_slots(kTwoCopies.get_members(), [](const MemberLink& link) {
+  if (!group_.has_served() || group_.get_grant().capability.is_read_only != 0) return std::nullopt;
+  const QuorumLayout layout = group_.get_layout();
+  const SlotSet slots = group_.filter_slots(layout.get_members(), [](const MemberLink& link) {
     return link.is_reachable() && link.channel.get_health() == Health::kGood;
   });
-  if (slots.size() != 1 || !kTwoCopies.is_replica(slots.front()) ||
-      !group_.get_link(slots.front()).is_current) {
+  if (slots.size() + 1 != layout.get_copy_count() || !has_current_replica(slots))
     return std::nullopt;
-  }
-  return Stall{slots.front(), group_.get_time()};
+  return Stall{layout, slots, group_.get_time()};
+}
+
+bool WitnessReplacement::has_current_replica(SlotSet slots) const {
+  return !group_.filter_slots(slots & group_.get_layout().get_replicas(), &MemberLink::is_current)
+              .empty();
 }
 
 // Only a packet shows that a member has returned, also one for another stripe. Its health improves
 // up to kLate when a new grant opens its channel again.
 bool WitnessReplacement::has_ended(const Stall& stall) const {
-  if (group_.get_layout() != kTwoCopies) return true;
-  const MemberLink& survivor = group_.get_link(stall.surviving_slot);
+  if (group_.get_layout() != stall.layout) return true;
+  // If a survivor is late too, this host's own link may be stalled.
+  const auto has_failed = [&](const MemberLink& link) {
+    return !link.is_reachable() || (!needs_witness_ && link.channel.get_health() != Health::kGood);
+  };
   const auto has_returned = [&](const MemberLink& link) {
     return link.is_reachable() &&
            (link.reply_time >= stall.start_time || link.channel.get_health() == Health::kGood);
   };
-  // If the survivor is late too, this host's own link may be stalled.
-  if (!needs_witness_ && survivor.channel.get_health() != Health::kGood) return true;
-  return !survivor.is_reachable() || !survivor.is_current ||
-         !group_.filter_slots(kTwoCopies.get_members().without(stall.surviving_slot), has_returned)
+  return !group_.filter_slots(stall.surviving_slots, has_failed).empty() ||
+         !has_current_replica(stall.surviving_slots) ||
+         !group_.filter_slots(stall.layout.get_members() - stall.surviving_slots, has_returned)
               .empty();
 }
 

@@ -6,10 +6,10 @@
 
 namespace keel::replication {
 
-// Ends the stall of a stripe with two copies whose holder reaches only one replica. That replica
-// and a candidate for the witness accept a *provisional* view, in which nothing is acknowledged.
-// The swap makes them a majority, and it fails if another holder has got a lease, which the two
-// unreachable members could have served. See journal/witness-replacement.md.
+// Ends the stall of a stripe whose holder reaches one member less than a majority, including a
+// current replica. They and a candidate for a witness accept a *provisional* view, in which nothing
+// is acknowledged. The swap makes them a majority, and it fails if another holder has got a lease,
+// which the unreachable members could have served. See journal/witness-replacement.md.
 class WitnessReplacement {
  public:
   explicit WitnessReplacement(StripeGroup& group) : group_(group) {}
@@ -23,12 +23,15 @@ class WitnessReplacement {
 
  private:
   struct Stall {
-    std::uint32_t surviving_slot = 0;  // This replica has every acknowledged write.
+    QuorumLayout layout;
+    SlotSet surviving_slots;
     TimePoint start_time;
     bool has_requests = false;
   };
 
   std::optional<Stall> detect_stall() const;
+  // Returns whether one of `slots` is a replica with every acknowledged write.
+  bool has_current_replica(SlotSet slots) const;
   bool has_ended(const Stall& stall) const;
 
   StripeGroup& group_;

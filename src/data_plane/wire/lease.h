@@ -87,6 +87,9 @@ struct StripeGrant {
   std::optional<SlotSet> leaving_slots{};
   // The pending snapshot belongs to a group, and no earlier holder has queued its markers.
   std::optional<SnapshotBarrier> snapshot_barrier{};
+  // A restore has found five members, of which an unknown holder may need only two. A takeover
+  // therefore needs four promises. True or absent.
+  std::optional<bool> may_have_two_copies{};
 
   bool operator==(const StripeGrant&) const = default;
 };
@@ -151,8 +154,8 @@ struct StripeReport {
   std::array<std::uint64_t, kMemberCountMax> confirmed_generations{};
   // The requested swap changes the layout, so this report's slots may be outdated. True or absent.
   std::optional<bool> is_converting{};
-  // Requests wait, because the holder reaches only one replica. It asks for a candidate for the
-  // witness. True or absent.
+  // Requests wait, because the holder reaches one member less than a majority. It asks for a
+  // candidate for a witness. True or absent.
   std::optional<bool> needs_witness{};
 
   bool operator==(const StripeReport&) const = default;

@@ -181,7 +181,13 @@ class Run {
   std::set<HostId> draw_dispensable_hosts() {
     std::deque<SimulatedNode>& nodes = cluster_.get_nodes();
     std::set<HostId> hosts;
-    for (std::uint32_t count = 1; count < scenario_.cluster.layout.get_copy_count(); ++count) {
+    // The first takeover after a restore may need four of five members.
+    const bool needs_four = std::ranges::any_of(cluster_.get_volumes(), [&](const auto& volume) {
+      return std::ranges::any_of(cluster_.get_record(volume).stripes,
+                                 &controller::StripeRecord::may_have_two_copies);
+    });
+    const std::uint32_t host_count = needs_four ? 1 : scenario_.cluster.layout.get_copy_count() - 1;
+    for (std::uint32_t count = 0; count < host_count; ++count) {
       const SimulatedNode& node = nodes[context_.random.draw_below(nodes.size())];
       if (!scenario_.has_small_stores && disk_faults_.can_lose(node, hosts))
         hosts.insert(node.get_host());

@@ -1,5 +1,6 @@
 // Conversions between two and three copies. `keel_simulator --copies converting` covers the rest.
 
+#include "control_plane/controller/logic/repair/salvage.h"
 #include "simulation/tests/script_fixture.h"
 
 namespace keel::simulation {
@@ -49,6 +50,15 @@ class RemovalTest : public ConversionTest {
     for (const SimulatedNode* node : {&b_, &w_}) partition(h1_.get_host(), node->get_host());
     partition(h2_.get_host(), a_.get_host());
     write(attach(h2_), kX);
+  }
+  // Returns when the holder has asked for the swap, and no controller has heard of that.
+  void request_removal_unheard() {
+    cluster_.update_volume(volume_, {.copy_count = 2});
+    wait_for_probe(Probe::kSwapRequested, h1_.get_host());
+    partition(h1_.get_host(), kControllerHost);
+  }
+  void crash_remaining_replicas() {
+    for (SimulatedNode* node : {&a_, &b_}) node->crash(CrashKind::kPowerLoss);
   }
 };
 
@@ -108,6 +118,29 @@ TEST_F(AdditionTest, NoMajorityAvoidsBothFormerReplicasBeforeTheHolderHasTheAnsw
   EXPECT_LT(volume_.history.get_serving_epoch(), second.get_epoch());
 }
 
+// Three of four members are a majority until the second witness has a store.
+TEST_F(AdditionTest, ReplicaAndWitnessFailBeforeTheSecondWitnessExists) {
+  cluster_.update_volume(volume_, {.copy_count = 3});
+  wait_until([&] { return get_stripe().is_adding_copy(); });
+  std::vector<SimulatedNode*> spare_nodes;
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (&node != &a_ && &node != &b_ && &node != &w_ &&
+        &node != &cluster_.get_store_node(get_stripe().candidate->member.store_id))
+      spare_nodes.push_back(&node);
+  }
+  for (SimulatedNode* node : spare_nodes) cluster_.set_node_state(*node, api::NodeState::kDraining);
+  wait_until([&] { return get_stripe().get_layout() == kThreeCopies; });
+  cluster_.run_for(5s);
+  const ContentId x2 = write(first_, kX);
+  for (SimulatedNode* node : {&b_, &w_}) node->crash(CrashKind::kPowerLoss);
+  cluster_.set_node_state(*spare_nodes.front(), api::NodeState::kActive);
+
+  const Duration start_time = context_.loop.get_elapsed_time();
+  write(first_, kY);
+  EXPECT_LT(context_.loop.get_elapsed_time() - start_time, 2s);
+  EXPECT_EQ(read(first_, kX), x2);
+}
+
 // The unknown holder keeps the three members that two copies would not need.
 TEST_F(AdditionTest, RestoreOfAnEarlierBackupFindsThreeCopies) {
   const ControlPlane::Backup backup = cluster_.get_control_plane().take_backup();
@@ -153,6 +186,117 @@ TEST_F(RemovalTest, MembersThatAreDownLeave) {
   wait_until([&] { return get_stripe().is_clean; });
   EXPECT_EQ(read(first_, kX), x2);
 }
+
+// The controller chooses them before node_timeout, and the idle holder has not noticed either.
+TEST_F(RemovalTest, ReplicasThatFailedJustBeforeTheRequestDoNotRemain) {
+  cluster_.run_for(40s);
+  crash_remaining_replicas();
+  cluster_.update_volume(volume_, {.copy_count = 2});
+  cluster_.run_for(2 * cluster_.get_options().policy.node_timeout);
+  EXPECT_EQ(read(first_, kX), x1_);
+}
+
+// A restore without a claim chooses two replicas of the highest view.
+TEST_F(RemovalTest, LeavingReplicaIsOutsideTheViewAtTheSwap) {
+  request_removal_unheard();
+  EXPECT_LT(get_member(get_slot_node(2)).get_state().accepted_view_id,
+            get_member(a_).get_state().accepted_view_id);
+}
+
+TEST_F(RemovalTest, DelayedSwapIsRefusedAfterBothRemainingReplicasFailed) {
+  request_removal_unheard();
+  crash_remaining_replicas();
+  cluster_.run_for(2 * cluster_.get_options().policy.node_timeout);
+  heal(h1_.get_host(), kControllerHost);
+  EXPECT_EQ(read(first_, kX), x1_);
+}
+
+// Neither the holder nor the controller can know of the failures at the swap.
+TEST_F(RemovalTest, RemovedReplicaIsSalvagedIfBothOthersFailedDuringTheSwap) {
+  cluster_.update_volume(volume_, {.copy_count = 2});
+  wait_for_probe(Probe::kSwapRequested, h1_.get_host());
+  crash_remaining_replicas();
+  wait_until([&] { return get_stripe().get_layout() == kTwoCopies; });
+  cluster_.run_for(10s);
+  h1_.crash(CrashKind::kPowerLoss);
+  for (SimulatedNode* node : {&a_, &b_}) cluster_.set_node_state(*node, api::NodeState::kRemoved);
+  cluster_.run_for(10s);
+  cluster_.get_control_plane().execute([&](const auto& logic) {
+    return controller::plan_salvage(logic, cluster_.get_record(volume_));
+  });
+  EXPECT_EQ(read(attach(h2_), kX), x1_);
+}
+
+TEST_F(RemovalTest, RemovedReplicaIsDeletedOnceTheOthersServe) {
+  const SimulatedNode& node = get_slot_node(2);
+  const MemberId member_id = get_stripe().members[2].member_id;
+  convert_volume(2);
+  wait_until([&] { return node.find_serving_store()->find_member(member_id) == nullptr; });
+}
+
+// All five members exist and have the same view, so the restore finds three copies. The first
+// holder has the answer, and needs only B and W.
+TEST_F(RemovalTest, RestoreWithoutLogsFencesAnUnknownHolderWithTwoCopies) {
+  const ControlPlane::Backup backup = cluster_.get_control_plane().take_backup();
+  const std::array leaving_nodes{&get_slot_node(2), &get_slot_node(4)};
+  cluster_.update_volume(volume_, {.copy_count = 2});
+  wait_for_probe(Probe::kSwapRequested, h1_.get_host());
+  for (const SimulatedNode* node : leaving_nodes) partition(node->get_host(), kControllerHost);
+  for (const SimulatedNode* node : {&a_, &b_, &w_}) partition(h1_.get_host(), node->get_host());
+  wait_for_probe(Probe::kCopyRemoved, kControllerHost);
+  cluster_.run_for(1s);
+  partition(h1_.get_host(), kControllerHost);
+  cluster_.set_controller_available(false);
+  for (const SimulatedNode* node : leaving_nodes) heal(node->get_host(), kControllerHost);
+  for (const SimulatedNode* node : {&b_, &w_}) partition(h2_.get_host(), node->get_host());
+  start_restore(backup);
+  finish_restore();
+  ASSERT_EQ(get_stripe().get_layout(), kThreeCopies);
+
+  LeaseSession& second = start_attach(h2_);
+  const PendingOutcome second_write = start_request(second, Operation::kWrite, kX);
+  for (const SimulatedNode* node : {&b_, &w_}) partition(kControllerHost, node->get_host());
+  cluster_.run_for(cluster_.get_options().policy.replacement_timeout + 80s);
+  for (const SimulatedNode* node : {&b_, &w_}) heal(h1_.get_host(), node->get_host());
+  volume_.on_acknowledgement = [](const auto&) {};  // The restored record has three copies.
+  const ContentId y1 = write(first_, kY);
+  EXPECT_FALSE(second_write->has_value());
+
+  for (const HostId host : {h2_.get_host(), kControllerHost}) heal(host, b_.get_host());
+  EXPECT_EQ(wait_for_outcome(second_write).code, StatusCode::kOk);
+  EXPECT_EQ(read(second, kY), y1);
+}
+
+// Five failure domains, of which two are removed. The parameter has the slots of their members.
+class RemovalAfterLossTest : public ScriptFixture, public testing::WithParamInterface<SlotSet> {
+ protected:
+  RemovalAfterLossTest() : ScriptFixture({.layout = kThreeCopies, .node_count = 6}) {}
+};
+
+TEST_P(RemovalAfterLossTest, EndsCleanInThreeFailureDomains) {
+  LeaseSession& holder = attach(h1_);
+  const ContentId x1 = write(holder, kX);
+  std::vector nodes{&c_};
+  for (const std::uint32_t slot : GetParam()) nodes.push_back(&get_slot_node(slot));
+  for (SimulatedNode* node : nodes) node->crash(CrashKind::kPowerLoss);
+  const ContentId y1 = write(holder, kY);
+  cluster_.run_for(10s);
+  for (SimulatedNode* node : nodes) cluster_.set_node_state(*node, api::NodeState::kRemoved);
+  cluster_.update_volume(volume_, {.copy_count = 2});
+  wait_until([&] {
+    return get_stripe().get_layout() == kTwoCopies && get_stripe().is_clean &&
+           std::ranges::none_of(get_stripe().members, &controller::Member::is_given_up);
+  });
+  h1_.crash(CrashKind::kPowerLoss);
+  get_slot_node(0).crash(CrashKind::kPowerLoss);
+  LeaseSession& second = attach(h2_);
+  EXPECT_EQ(read(second, kX), x1);
+  EXPECT_EQ(read(second, kY), y1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Losses, RemovalAfterLossTest,
+                         testing::Values(SlotSet{0, 1}, SlotSet{1, 2}, SlotSet{3, 4},
+                                         SlotSet{0, 3}));
 
 TEST_F(RemovalTest, EffectLogLetsARestoreContinueWithTwoOfThreeMembers) {
   const ControlPlane::Backup backup = cluster_.get_control_plane().take_backup();

@@ -21,7 +21,8 @@ KEEL_JSON_FIELDS(controller::StripeRecord, members, candidate, membership_versio
                  replicated_snapshot_id, member_progress, ancestors, allocated_bytes,
                  has_final_progress, is_progress_complete, awaited_member, abandoned_members,
                  replaced_member, full_member_id, initial_generations, is_isolated,
-                 needs_replica_renewal, confirmed_generations, leaving_slots, needs_witness);
+                 needs_replica_renewal, confirmed_generations, leaving_slots, needs_witness,
+                 may_have_two_copies);
 KEEL_JSON_FIELDS(controller::OriginRecord, name, volume_id, snapshot_id, family_id);
 KEEL_JSON_FIELDS(controller::SnapshotRange, volume_id, last_snapshot_id);
 KEEL_JSON_FIELDS(controller::LineageRecord, lineage_id, rollback_request_id, is_predecessor,

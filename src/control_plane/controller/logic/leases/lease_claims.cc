@@ -166,6 +166,7 @@ VolumeRecord apply_claim(const Context& context, const api::HolderReport& report
     for (const std::uint32_t slot : layout.get_members())
       stripe.members[slot] = {grant.capability.members[slot].member_id,
                               grant.capability.members[slot].store_id};
+    stripe.may_have_two_copies = grant.may_have_two_copies.value_or(false);
     apply_requested_swap(report.report, grant, stripe);
     stripe.grant_revision = grant.capability.issued_revision;
     add_abandoned_members(grant.abandoned_members, stripe);

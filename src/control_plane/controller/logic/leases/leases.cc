@@ -84,6 +84,7 @@ wire::StripeGrant build_grant(const Context& context, const VolumeRecord& volume
   grant.needs_inspection = needs_inspection(context.state, stripe);
   grant.given_up_slots = stripe.filter_slots(&Member::is_given_up);
   grant.leaving_slots = stripe.leaving_slots;
+  if (stripe.may_have_two_copies) grant.may_have_two_copies = true;
   grant.avoided_slot = find_avoided_slot(context.state, stripe);
   grant.p99_budget_us = volume.tier.p99_budget_us;
   if (volume.lease.attach_epoch != volume.lease.epoch)
@@ -146,8 +147,9 @@ void apply_swap(const Context& context, StripeRecord& stripe) {
   const bool is_intact = candidate && !candidate->member.is_lost &&
                          context.state.get_store(candidate->member.store_id).is_current;
   if (const std::optional<SlotSet> slots = std::exchange(stripe.leaving_slots, std::nullopt)) {
-    // Without the answer, the holder can fail over with the leaving replica alone.
-    keep_replaced_member(stripe.members[slots->front()], /*slot=*/0, stripe);
+    // Without the answer, the holder can fail over with the leaving replica alone. Both others may
+    // also have failed since its request.
+    keep_replaced_member(stripe.members[slots->front()], kCandidateSlot, stripe);
     remove_copy(stripe, *slots);
   } else if (is_intact && candidate->replaced_slot == kCandidateSlot) {
     stripe.replaced_member.reset();
@@ -165,7 +167,9 @@ void apply_stripe_report(const Context& context, const wire::StripeReport& repor
   visit_members(stripe, [&](Member& member, std::uint32_t) {
     member.is_lost |= absl::c_linear_search(report.lost_member_ids, member.member_id);
   });
-  if (!report.swap_membership_version) stripe.replaced_member.reset();
+  if (!report.swap_membership_version && (report.is_available || !stripe.keeps_removed_replica()))
+    stripe.replaced_member.reset();
+  stripe.may_have_two_copies &= !report.is_available;
   if (report.swap_membership_version == stripe.membership_version) apply_swap(context, stripe);
   // A holder that is waiting for the answer to a swap describes the previous membership.
   stripe.is_clean = report.is_clean && !report.swap_membership_version &&
@@ -179,8 +183,7 @@ void apply_stripe_report(const Context& context, const wire::StripeReport& repor
   stripe.full_member_id = report.full_member_id;
   stripe.is_isolated = report.is_isolated.value_or(false);
   stripe.needs_replica_renewal = report.needs_replica_renewal.value_or(false);
-  stripe.needs_witness =
-      report.needs_witness && !report.swap_membership_version && stripe.get_layout() == kTwoCopies;
+  stripe.needs_witness = report.needs_witness && !report.swap_membership_version;
   if (report.is_available && !report.is_converting) stripe.excluded_slots = report.excluded_slots;
   if (report.member_progress && report.member_progress->size() <= stripe.members.size()) {
     stripe.member_progress = *report.member_progress;
@@ -492,7 +495,7 @@ void start_lease(VolumeRecord& volume, HolderKind holder_kind, const std::string
     stripe.grant_revision = kCommitRevision;
     // The previous holder may have failed over without reporting it.
     stripe.is_clean &= was_released;
-    stripe.replaced_member.reset();
+    if (!stripe.keeps_removed_replica()) stripe.replaced_member.reset();
     stripe.is_progress_complete = stripe.has_final_progress.value_or(was_released);
     stripe.has_final_progress = false;
     stripe.is_isolated = false;
@@ -511,7 +514,7 @@ void end_lease(VolumeRecord& volume, bool is_releasable) {
   volume.lease.is_report_requested = false;
   for (StripeRecord& stripe : volume.stripes) {
     stripe.is_available = true;
-    stripe.replaced_member.reset();
+    if (!stripe.keeps_removed_replica()) stripe.replaced_member.reset();
     stripe.awaited_member.reset();
     stripe.needs_witness = false;
   }

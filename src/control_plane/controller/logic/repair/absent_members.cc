@@ -32,6 +32,12 @@ bool is_provably_unwritten(const ClusterState& state, const StripeRecord& stripe
   return true;
 }
 
+bool is_destroyed(const ClusterState& state, const Member& member) {
+  const StoreEntry& store = state.get_store(member.store_id);
+  return member.is_lost || store.node_state == api::NodeState::kRemoved ||
+         (member.is_given_up && !store.is_current);
+}
+
 // Makes room for `added`. The first takeover of an absence is the one that may have left writes
 // out, and the takeover of `added` may need another member's entry too.
 void drop_abandoned_member(std::vector<wire::AbsentMember>& members,
@@ -90,15 +96,18 @@ std::optional<std::string> describe_takeover_wait(const Context& context,
              node != nullptr && context.is_up(*node)) {
     advice = "that node is up, so repair or replace its disk, or wait for replacement_timeout";
   }
-  return fmt::format(
-      "its takeover waits for node \"{}\", which may have the only intact copy of a write; {}",
-      node_name, advice);
+  return fmt::format("its takeover waits for node \"{}\", which may {}; {}", node_name,
+                     stripe.may_have_two_copies ? "still serve a holder from before the restore"
+                                                : "have the only intact copy of a write",
+                     advice);
 }
 
 std::optional<StripeRecord> abandon_awaited_member(const Context& context,
                                                    const StripeRecord& stripe) {
   const Member* const member = find_awaited_member(stripe);
   if (member == nullptr) return std::nullopt;
+  // Two members that are merely silent may still serve the unknown holder.
+  if (stripe.may_have_two_copies && !is_destroyed(context.state, *member)) return std::nullopt;
   // A maintenance prevents a rebuild, but must not block I/O for ever.
   const bool has_timed_out = context.has_timed_out(
       context.state.get_store(member->store_id).heartbeat_time, context.policy.replacement_timeout);

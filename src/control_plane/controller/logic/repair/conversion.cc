@@ -27,25 +27,49 @@ SlotSet choose_leaving_slots(const Context& context, const StripeRecord& stripe)
 }
 
 // An excluded replica that must move may be unable to rejoin, which the holder would wait for.
-bool can_keep_members(const Context& context, const StripeRecord& stripe, SlotSet slots) {
-  return std::ranges::all_of(slots, [&](std::uint32_t slot) {
-    const Member& member = stripe.members[slot];
-    const Urgency urgency_max = stripe.is_excluding(slot) ? Urgency::kNone : Urgency::kDrain;
-    return context.is_live(member) && get_member_urgency(context, member) <= urgency_max &&
-           !is_in_maintenance(context.state.get_store(member.store_id));
+bool can_keep_member(const Context& context, const StripeRecord& stripe, std::uint32_t slot) {
+  const Member& member = stripe.members[slot];
+  const Urgency urgency_max = stripe.is_excluding(slot) ? Urgency::kNone : Urgency::kDrain;
+  return context.is_live(member) && get_member_urgency(context, member) <= urgency_max &&
+         !is_in_maintenance(context.state.get_store(member.store_id));
+}
+
+// Returns the members that would stay, and are not fit for that.
+SlotSet list_unfit_slots(const Context& context, const StripeRecord& stripe,
+                         SlotSet leaving_slots) {
+  return (kThreeCopies.get_members() - leaving_slots).filter([&](std::uint32_t slot) {
+    return !can_keep_member(context, stripe, slot);
   });
 }
 
-std::optional<StripeRecord> start_removal(const Context& context, StripeRecord stripe) {
+// One member that is given up may stay, if the leaving member with its role is given up too.
+bool can_remove_members(const Context& context, const StripeRecord& stripe, SlotSet leaving_slots) {
+  const SlotSet unfit_slots = list_unfit_slots(context, stripe, leaving_slots);
+  if (unfit_slots.size() != 1) return unfit_slots.empty();
+  const SlotSet role_slots = kThreeCopies.is_replica(unfit_slots.front())
+                                 ? kThreeCopies.get_replicas()
+                                 : kThreeCopies.get_witnesses();
+  return ((unfit_slots | (leaving_slots & role_slots)) - stripe.filter_slots(&Member::is_given_up))
+      .empty();
+}
+
+std::optional<StripeRecord> start_removal(const Context& context, StripeRecord stripe,
+                                          bool may_keep_lost_member) {
   const SlotSet leaving_slots = choose_leaving_slots(context, stripe);
   if ((stripe.candidate && !leaving_slots.contains(stripe.candidate->replaced_slot)) ||
-      !can_keep_members(context, stripe, kThreeCopies.get_members() - leaving_slots)) {
+      !can_remove_members(context, stripe, leaving_slots) ||
+      (!may_keep_lost_member && !list_unfit_slots(context, stripe, leaving_slots).empty())) {
     return std::nullopt;
   }
   stripe.candidate.reset();
   stripe.leaving_slots = leaving_slots;
   stripe.raise_membership_version();
   return stripe;
+}
+
+bool awaits_removal(const VolumeRecord& volume, const StripeRecord& stripe) {
+  return volume.pending_copy_count == kCopyCountMin && stripe.get_layout() == kThreeCopies &&
+         !stripe.leaving_slots;
 }
 
 bool can_start_addition(const Context& context, const VolumeRecord& volume,
@@ -86,8 +110,8 @@ std::optional<StripeRecord> update_conversion(const Context& context, const Volu
     cancel_conversion(stripe);
     return stripe;
   }
-  if (volume.pending_copy_count == kCopyCountMin && stripe.get_layout() == kThreeCopies)
-    return stripe.leaving_slots ? std::nullopt : start_removal(context, std::move(stripe));
+  if (awaits_removal(volume, stripe))
+    return start_removal(context, std::move(stripe), /*may_keep_lost_member=*/false);
   if (has_replacement || !can_start_addition(context, volume, stripe)) return std::nullopt;
   std::optional<StoreId> store_id =
       placer.place_third_copy(volume, stripe_index, avoided_store_ids);
@@ -99,10 +123,17 @@ std::optional<StripeRecord> update_conversion(const Context& context, const Volu
   return stripe;
 }
 
+std::optional<StripeRecord> start_degraded_removal(const Context& context,
+                                                   const VolumeRecord& volume,
+                                                   const StripeRecord& stripe) {
+  if (!awaits_removal(volume, stripe)) return std::nullopt;
+  return start_removal(context, stripe, /*may_keep_lost_member=*/true);
+}
+
 bool can_convert(const Context& context, const StripeRecord& stripe) {
-  const SlotSet slots = stripe.get_layout().get_members();
-  if (stripe.leaving_slots) return can_keep_members(context, stripe, slots - *stripe.leaving_slots);
-  return context.list_live_slots(stripe) == slots && !find_avoided_slot(context.state, stripe);
+  if (stripe.leaving_slots) return can_remove_members(context, stripe, *stripe.leaving_slots);
+  return context.list_live_slots(stripe) == stripe.get_layout().get_members() &&
+         !find_avoided_slot(context.state, stripe);
 }
 
 std::optional<std::string> describe_conversion_wait(const Context& context,
@@ -135,10 +166,16 @@ bool can_remove_slots(QuorumLayout layout, SlotSet slots) {
 
 void remove_copy(StripeRecord& stripe, SlotSet leaving_slots) {
   SlotVector<Member> members;
-  for (const std::uint32_t slot : kThreeCopies.get_members() - leaving_slots)
+  SlotSet excluded_slots = kTwoCopies.get_witnesses();
+  for (const std::uint32_t slot : kThreeCopies.get_members() - leaving_slots) {
+    // The holder has waited for any other replica to rejoin.
+    if (stripe.members[slot].is_given_up)
+      excluded_slots = {static_cast<std::uint32_t>(members.size())};
     members.push_back(stripe.members[slot]);
+  }
   stripe.members = std::move(members);
-  stripe.excluded_slots = kTwoCopies.get_witnesses();
+  stripe.excluded_slots = excluded_slots;
+  stripe.may_have_two_copies = false;
   stripe.confirmed_generations = {};
 }
 
@@ -154,6 +191,7 @@ void reset_layout(StripeRecord& stripe, QuorumLayout layout) {
   stripe.candidate.reset();
   stripe.replaced_member.reset();
   stripe.leaving_slots.reset();
+  stripe.may_have_two_copies = false;
 }
 
 }  // namespace keel::controller

@@ -10,7 +10,8 @@
 // missing at first, so that any majority includes one of any earlier majority, and is then replaced
 // like any lost member.
 //
-// To two copies: the stripe's leaving_slots are removed. Until the holder has the answer, it uses
+// To two copies: the holder takes the leaving replica out of its quorum, and then the stripe's
+// leaving_slots are removed. Until the holder has the answer, it uses
 // only quorums that are a majority of both layouts.
 
 namespace keel::controller {
@@ -26,6 +27,11 @@ std::optional<StripeRecord> update_conversion(const Context& context, const Volu
                                               std::size_t stripe_index, Placer& placer,
                                               bool has_replacement,
                                               const std::set<StoreId>& avoided_store_ids);
+// Returns the changed stripe, if it can go to two copies although one of the remaining members is
+// lost. Call it when no store can take that member's replacement: the removal frees a domain.
+std::optional<StripeRecord> start_degraded_removal(const Context& context,
+                                                   const VolumeRecord& volume,
+                                                   const StripeRecord& stripe);
 // Returns whether the members that the stripe's running conversion needs are live.
 bool can_convert(const Context& context, const StripeRecord& stripe);
 // Returns what a stripe's conversion to three copies lacks to start, or nothing.

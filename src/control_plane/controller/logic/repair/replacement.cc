@@ -198,6 +198,8 @@ std::optional<StripeRecord> start_replacement(const Context& context, const Volu
     return start_replacement(context, volume, stripe_index, placer, avoided_store_ids,
                              find_next_drain_slot(context, stripe, *slot));
   }
+  if (!store_id && !placer.get_missing_capacity().empty())
+    return start_degraded_removal(context, volume, stripe);
   if (!store_id) return std::nullopt;
   if (member.destination) member.destination = store_id;
   add_candidate(context, stripe, *slot, *store_id);
@@ -223,15 +225,27 @@ std::optional<StoreId> place_witness(const Context& context, const VolumeRecord&
   return std::nullopt;
 }
 
+// The report does not say which of two witnesses the holder lacks.
+std::optional<std::uint32_t> find_missing_witness(const Context& context,
+                                                  const StripeRecord& stripe) {
+  const SlotSet witness_slots = stripe.get_layout().get_witnesses();
+  if (witness_slots.size() == 1) return witness_slots.front();
+  const SlotSet lost_slots = witness_slots & stripe.filter_slots(&Member::is_lost);
+  return (lost_slots.empty() ? witness_slots - context.list_live_slots(stripe) : lost_slots)
+      .find_first();
+}
+
 // The copy to a replica's candidate may have taken an hour. It yields only once the controller
 // knows that the witness is down, which a restart of its node does not last long enough for.
 std::optional<StripeRecord> start_witness_replacement(const Context& context,
                                                       const VolumeRecord& volume,
                                                       std::size_t stripe_index, Placer& placer) {
-  const std::uint32_t slot = kTwoCopies.get_witnesses().front();
   const StripeRecord& current = volume.stripes[stripe_index];
-  if (!current.needs_witness || current.is_replacing(slot) ||
-      (current.candidate && context.is_live(current.members[slot])))
+  if (!current.needs_witness || current.leaving_slots) return std::nullopt;
+  const std::optional<std::uint32_t> missing_slot = find_missing_witness(context, current);
+  if (!missing_slot) return std::nullopt;
+  const std::uint32_t slot = *missing_slot;
+  if (current.is_replacing(slot) || (current.candidate && context.is_live(current.members[slot])))
     return std::nullopt;
   const std::optional<StoreId> store_id =
       place_witness(context, volume, stripe_index, slot, placer);

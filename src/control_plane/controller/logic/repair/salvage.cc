@@ -23,11 +23,24 @@ std::optional<std::uint32_t> find_surviving_slot(const Context& context,
   return (current_slots.empty() ? slots : current_slots).find_first();
 }
 
+// Both remaining replicas may have been lost during a conversion, whose removed replica then
+// survives. It counts as stale, and the witness may have dropped writes that it lacks.
+StripeRecord reinstate_removed_replica(const Context& context, StripeRecord stripe) {
+  if (!stripe.keeps_removed_replica() || !is_lost(context, stripe.members[0]) ||
+      !is_lost(context, stripe.members[1]))
+    return stripe;
+  stripe.members[0] = std::exchange(stripe.replaced_member, std::nullopt).value().member;
+  stripe.members[kTwoCopies.get_witnesses().front()].is_lost = true;
+  stripe.excluded_slots = {0};
+  return stripe;
+}
+
 // Only witnesses are replaced at once, and only until a majority exists, which then includes every
 // survivor. That takes at least one, on which a restore relies.
 void replace_lost_members(const Context& context, Placer& placer, VolumeRecord& volume,
                           std::uint32_t stripe_index) {
   StripeRecord& stripe = volume.stripes[stripe_index];
+  stripe = reinstate_removed_replica(context, stripe);
   const QuorumLayout layout = stripe.get_layout();
   const Member survivor = stripe.members[find_surviving_slot(context, stripe).value()];
   SlotSet lost_slots = stripe.filter_slots(std::bind_front(is_lost, std::cref(context)));
@@ -61,7 +74,7 @@ std::vector<api::LostStripe> list_record_stripes(const Context& context,
                                                  const VolumeRecord& volume) {
   std::vector<api::LostStripe> lost_stripes;
   for (std::uint32_t index = 0; index < volume.stripes.size(); ++index) {
-    const StripeRecord& stripe = volume.stripes[index];
+    const StripeRecord stripe = reinstate_removed_replica(context, volume.stripes[index]);
     if (!stripe.get_layout().is_majority(
             stripe.filter_slots(std::bind_front(is_lost, std::cref(context)))))
       continue;

@@ -149,8 +149,8 @@ const OrphanRecord* choose_newest_member(const ClusterState& state, const Orphan
   });
 }
 
-// Returns whether `found` could be all five members of a stripe that was converted since its
-// record. An unknown holder could then have a quorum without any two. With four, it cannot.
+// Returns whether `found` could be all five members of a stripe. An unknown holder could then have
+// a quorum without any two, or without three if it has converted the stripe. With four, it cannot.
 bool may_have_three_copies(const ClusterState& state, const Orphans& found) {
   std::set<DomainId> domains;
   std::size_t witness_count = 0;
@@ -176,10 +176,10 @@ void verify_copy_count(VolumeRecord& volume) {
 //
 // A takeover may use any majority, so more than that are chosen only if each majority has a member
 // with every acknowledged write, and only if no other could be the true one, with which an unknown
-// holder would still have a quorum. That includes a holder that has left two of five members
-// behind, which `may_have_fewer_copies` allows for.
+// holder would still have a quorum. With `may_have_two_copies`, a takeover needs four members, so
+// at least that many are chosen.
 Orphans choose_members(const ClusterState& state, QuorumLayout layout, Orphans found,
-                       const Orphans& doubtful, bool may_have_fewer_copies) {
+                       const Orphans& doubtful, bool may_have_two_copies) {
   if (found.empty()) return {};
   for (const OrphanRecord* member : doubtful)
     if (has_diverged(found, member)) std::erase(found, member);
@@ -191,11 +191,11 @@ Orphans choose_members(const ClusterState& state, QuorumLayout layout, Orphans f
   const bool has_extra_replica = std::ranges::count_if(found, [](const OrphanRecord* member) {
                                    return !member->entry.is_witness();
                                  }) > layout.get_copy_count();
-  // A witness of a provisional view may never have become a member, but both replicas are.
-  const bool prefers_replica = layout == kTwoCopies && !has_extra_replica &&
-                               std::ranges::count_if(found, [](const OrphanRecord* member) {
-                                 return member->entry.is_witness();
-                               }) > 1;
+  // A witness of a provisional view may never have become a member, but all replicas are.
+  const bool prefers_replica =
+      !has_extra_replica && std::ranges::count_if(found, [](const OrphanRecord* member) {
+                              return member->entry.is_witness();
+                            }) > layout.get_witnesses().size();
   Orphans chosen{choose_newest_member(state, found)};
   const InventoryEntry& newest = chosen.front()->entry;
   const auto is_current = [&](const OrphanRecord* member) {
@@ -226,7 +226,11 @@ Orphans choose_members(const ClusterState& state, QuorumLayout layout, Orphans f
     chosen.push_back(std::ranges::max(partners, {}, get_rank));
   }
 
-  if (may_have_fewer_copies) return chosen;
+  const std::size_t promise_count = layout.get_copy_count() + (may_have_two_copies ? 1 : 0);
+  Orphans partners = list_compatible(state, layout, found, chosen);
+  std::erase_if(partners, is_doubtful);
+  if (chosen.size() < promise_count && !partners.empty())
+    chosen.push_back(std::ranges::max(partners, {}, get_rank));
 
   // A write in only one tail may be acknowledged, if another disk was rolled back unnoticed.
   const std::size_t complete_count =
@@ -239,7 +243,7 @@ Orphans choose_members(const ClusterState& state, QuorumLayout layout, Orphans f
       return chosen;
     extended.push_back(member);
   }
-  return extended.size() - complete_count < layout.get_copy_count() ? extended : chosen;
+  return extended.size() - complete_count < promise_count ? extended : chosen;
 }
 
 // Either answer to the holder's request is safe, so it gets the one that leaves more members.
@@ -382,14 +386,17 @@ Transaction plan_verification(const Context& context, const VolumeRecord& restor
     resolve_swap(found, stripe);
     if (has_latest_claim) found = list_claimed_members(std::move(found), stripe);
     const Orphans doubtful = list_possibly_discarded(found, stripe, membership_epoch);
-    if (!has_latest_claim && stripe.get_layout() == kTwoCopies &&
-        may_have_three_copies(state, found))
-      reset_layout(stripe, kThreeCopies);
-    const bool may_have_fewer_copies = !has_latest_claim && stripe.get_layout() == kThreeCopies &&
-                                       volume.pending_copy_count == kCopyCountMin;
+    // Only the effect log shows that no conversion has removed two of five members.
+    const bool may_be_converted = stripe.get_layout() == kTwoCopies ||
+                                  volume.pending_copy_count == kCopyCountMin ||
+                                  !state.get_restore().has_complete_effects();
+    if (!has_latest_claim && may_be_converted && may_have_three_copies(state, found)) {
+      if (stripe.get_layout() == kTwoCopies) reset_layout(stripe, kThreeCopies);
+      stripe.may_have_two_copies = true;
+    }
     stripe_members.push_back(is_claimed ? found
                                         : choose_members(state, stripe.get_layout(), found,
-                                                         doubtful, may_have_fewer_copies));
+                                                         doubtful, stripe.may_have_two_copies));
   }
   // Without a replica of each stripe, no snapshot can be listed or taken. Nodes keep those above
   // last_snapshot_id.

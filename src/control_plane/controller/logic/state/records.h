@@ -82,7 +82,8 @@ struct StripeRecord {
   std::optional<wire::AbsentMember> awaited_member;
   std::vector<wire::AbsentMember> abandoned_members;
   // The member that the last swap has replaced. A holder without the answer needs it to fail over,
-  // so its store keeps it until the holder stops asking for the swap, or its lease ends.
+  // so its store keeps it until the holder stops asking for the swap, or its lease ends. A
+  // removed third replica has kCandidateSlot, and is kept until the stripe serves without it.
   std::optional<Candidate> replaced_member{};
   std::optional<MemberId> full_member_id{};  // See wire::StripeReport.
   // By slot: the stores' first_generation before the volume's first lease. See absent_members.h.
@@ -94,6 +95,7 @@ struct StripeRecord {
   std::array<std::uint64_t, kMemberCountMax> confirmed_generations{};
   std::optional<SlotSet> leaving_slots{};  // See wire::StripeGrant. It excludes a candidate.
   bool needs_witness = false;              // See wire::StripeReport.
+  bool may_have_two_copies = false;        // See wire::StripeGrant.
 
   QuorumLayout get_layout() const {
     return members.size() == kThreeCopies.get_member_count() ? kThreeCopies : kTwoCopies;
@@ -138,6 +140,9 @@ struct StripeRecord {
                             });
   }
 
+  bool keeps_removed_replica() const {
+    return replaced_member && replaced_member->replaced_slot == kCandidateSlot;
+  }
   bool is_adding_copy() const { return is_replacing(kCandidateSlot); }
   bool is_repairing() const {
     return candidate && !is_adding_copy() && !members[candidate->replaced_slot].destination;
