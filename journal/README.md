@@ -14,6 +14,7 @@ of its time; the [manual](../README.md#documentation) describes the present.
 - [The distance to the roofline, and the targets that remain](roofline.md)
 - [Vitastor and Ceph, with 4 and 250 clients](peers.md)
 - [400 storage machines](fleet-run.md)
+- [The main job on 400 machines with one transport](fleet-one-transport.md)
 - [Keeping a host's volumes on few stores](host-locality.md)
 - [Power loss and partitions on separate machines](power-loss.md)
 

@@ -35,3 +35,16 @@ its rising load last, and such a run has no final read-back.
   time, the highest count that was sampled was 21.
 - `--volume-set` was meant to make a second run start quickly. After an interrupted run on 400 nodes,
   looking the volumes up took 28 s and more, because the controllers were busy with repairs.
+
+## A run that a user can repeat
+
+The run of b1c60a04 on 400 machines used scripts outside the repository, and its report had three defects.
+
+| Defect | Now |
+|---|---|
+| A part that was late for one phase exited, and `--merge` then dropped all later phases of all parts. The scripts renumbered the surviving parts' files | A late part starts with its backlog, or skips a phase that has ended. The merge derives the volumes of a missing part from the scenario, and counts their load as offered |
+| The probe counted replies up to 1 s after its step, up to 20% too many under overload, and had no warm-up | It counts as `keel bench` does |
+| The time by stage came from `keel top`, for the 300 busiest volumes | Each part records it for all of its requests |
+
+Starting a late part at the present time would have been simpler, but would omit its slowest samples.
+Faults come from each machine's own timer, because a command can take half a minute to reach 400 machines.

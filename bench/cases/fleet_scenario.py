@@ -49,15 +49,15 @@ def make_load_phase(name: str, node_iops: float, seconds: int, **keys: object) -
 
 
 def make_faults(node_count: int, workers: str, node_iops: Sequence[int], seconds: int) -> Json:
-    """The operator causes each fault during the phase of its name. Those phases run at the first of
-    `node_iops`. The others follow, and the last phase shows whether the fleet recovers."""
+    """bench/fleet-machine causes each fault during the phase of its name. Those phases run at the
+    first of `node_iops`. The others follow, and the last shows whether the fleet recovers."""
     def make_phase(name: str, iops: int, duration_seconds: int, **keys: object) -> Json:
-        return make_load_phase(name, iops, duration_seconds, warm_up="3s", drain="3s", **keys)
+        return make_load_phase(name, iops, duration_seconds, warm_up="3s", drain="8s", **keys)
 
-    alone = make_phase("alone", node_iops[0], seconds, groups=list(TIERS)) | {"warm_up": "10s"}
+    alone = make_phase("alone", node_iops[0], seconds, groups=list(TIERS)) | {"warm_up": "20s"}
     faults = [make_phase(name, node_iops[0], seconds, baseline="alone", windows=True)
               for name in ("contended", "node-restart", "leader-kill", "rack-loss")]
-    ramp = [make_phase(f"load-{iops}", iops, seconds // 2, groups=list(TIERS))
+    ramp = [make_phase(f"load-{iops}", iops, seconds // 2, groups=list(TIERS)) | {"drain": "12s"}
             for iops in node_iops[1:]]
     # The warm-ups let the rack rejoin, and the parts finish the backlog of an overload.
     recovered, afterwards = (make_phase(name, node_iops[0], seconds // 2, groups=list(TIERS))
@@ -70,7 +70,8 @@ def make_peak(node_count: int, workers: str, _: Sequence[int], seconds: int) -> 
     return {"group": [THIN_VOLUME | {"name": "uncapped", "role": "aggressor", "workers": workers,
                                      "count": 8 * node_count, "depth": 32, "limit_iops": 1_000_000,
                                      "limit_bandwidth": "4GiB/s"}],
-            "phase": [{"name": f"peak-{number}", "warm_up": "5s", "duration": f"{seconds}s"}
+            "phase": [{"name": f"peak-{number}", "warm_up": "5s", "duration": f"{seconds}s",
+                       "drain": "3s"}
                       for number in (1, 2, 3)]}
 
 

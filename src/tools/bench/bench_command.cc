@@ -109,14 +109,13 @@ void run_bench(const Arguments& arguments) {
     const RunOptions options = get_run_options(arguments, scenario);
     return print_report(arguments, run_scenario(scenario, options, catch_interruption()));
   }
-  const auto [report, incomplete_paths] = merge_parts(scenario, arguments.merged_paths);
+  const auto [report, incomplete_indexes] = merge_parts(scenario, arguments.merged_paths);
   print_report(arguments, report);
-  if (incomplete_paths.empty()) return;
+  if (incomplete_indexes.empty()) return;
   throw Error(StatusCode::kUnavailable,
-              fmt::format("{} parts did not finish, such as {}; the report has the {} phases that "
-                          "all parts completed",
-                          incomplete_paths.size(), incomplete_paths.front().string(),
-                          report.phases.size()));
+              fmt::format("{} parts did not finish every phase and the read-back, such as part {}; "
+                          "the report counts their load as missed",
+                          incomplete_indexes.size(), *incomplete_indexes.begin()));
 }
 
 void add_part_options(CLI::App& command, Arguments& arguments) {
@@ -135,7 +134,7 @@ void add_part_options(CLI::App& command, Arguments& arguments) {
   start_time->needs(part);
   command
       .add_option("--merge", arguments.merged_paths,
-                  "Run nothing, and report on the files that all parts wrote")
+                  "Run nothing, and report on the files that the parts wrote")
       ->excludes(part);
 }
 

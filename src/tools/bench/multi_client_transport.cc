@@ -59,6 +59,23 @@ class MultiClientTransport::Host {
   void request_poll() { timers_.schedule(timer_, timers_.get_time()); }
   void count_sent_blocks(SlidingWindow& window) { sent_half_blocks_ = &window; }
 
+  Counters read_counters() const {
+    const rpc::Statistics& network = engine_->get_network_statistics();
+    Counters counters{{"sent_packet_count", network.sent_packet_count},
+                      {"received_packet_count", network.received_packet_count},
+                      {"lost_packet_count", network.lost_packet_count},
+                      {"replayed_packet_count", network.replayed_packet_count},
+                      {"probe_count", network.probe_count},
+                      {"handshake_count", network.handshake_count}};
+    for (const leases::HeldVolume& volume : volumes_) {
+      const client::HolderStatistics statistics = volume.get_statistics();
+      add_counters(counters, get_volume_counters(statistics));
+      counters["hedged_read_count"] += statistics.hedged_read_count;
+      counters["bypass_count"] += statistics.bypass_count;
+    }
+    return counters;
+  }
+
  private:
   void edit_header(wire::FrameHeader& header) const {
     if (falsifies_counters_) header.counters = {};
@@ -142,6 +159,12 @@ void MultiClientTransport::count_sent_blocks(std::size_t volume_index, SlidingWi
 
 std::uint64_t MultiClientTransport::get_failover_count(std::size_t volume_index) const {
   return get_volume(volume_index).get_statistics().failover_count;
+}
+
+Counters MultiClientTransport::read_counters() const {
+  Counters counters;
+  for (const auto& host : hosts_) add_counters(counters, host->read_counters());
+  return counters;
 }
 
 leases::HeldVolume& MultiClientTransport::get_volume(std::size_t volume_index) const {

@@ -30,6 +30,7 @@ class MultiClientTransport final : public Transport, private io::Poller {
   void set_receiving(std::size_t /*volume_index*/, bool /*is_receiving*/) override {}
   void count_sent_blocks(std::size_t volume_index, SlidingWindow& window) override;
   std::uint64_t get_failover_count(std::size_t volume_index) const override;
+  Counters read_counters() const override;
 
  private:
   class Host;

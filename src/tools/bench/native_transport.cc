@@ -53,6 +53,15 @@ void NativeTransport::reconnect(std::size_t volume_index) {
   attach_in_own_context(volume_index, name);
 }
 
+// Omits volumes with their own context, whose totals restart with each reconnect.
+Counters NativeTransport::read_counters() const {
+  Counters counters;
+  for (const Volume& volume : shared_volumes_) {
+    add_counters(counters, get_volume_counters(volume.get_statistics()));
+  }
+  return counters;
+}
+
 void NativeTransport::attach_in_own_context(std::size_t volume_index, const std::string& name) {
   volumes_[volume_index] =
       &own_contexts_.try_emplace(volume_index, client_, name).first->second.volume;

@@ -31,6 +31,7 @@ class NativeTransport final : public Transport {
   std::uint64_t get_failover_count(std::size_t volume_index) const override {
     return volumes_[volume_index]->get_statistics().failover_count;
   }
+  Counters read_counters() const override;
 
  private:
   // A volume with connections of its own, as if it were alone on its compute host.

@@ -66,6 +66,8 @@ class Runner {
   void run_prepared_loads();
   void read_start_time();
   void run_phase(const Phase& phase);
+  TimePoint get_start_time(const Phase& phase) const;
+  bool has_ended(const Phase& phase) const;
   Schedule wait_for_start(const Phase& phase) const;
   const ZipfDistribution* get_offsets(const Group& group);
   Duration wait_until_healthy(Duration timeout) const;
@@ -109,6 +111,11 @@ Report Runner::execute_scenario() {
   sweep_working_set(Operation::kWrite);
   for (const Group& group : scenario_.groups) overwrite_working_set(group);
   if (options_.reads_start_time) read_start_time();
+  if (has_ended(scenario_.phases.back())) {
+    throw Error(StatusCode::kUnavailable,
+                "this part is too late for every phase; choose a later "
+                "--start-at, and check the clock");
+  }
   if (!scenario_.list_faults().empty()) backend_.take_resync_bytes();  // Earlier ones do not count.
   for (const Phase& phase : scenario_.phases) {
     if (report_.error_count == 0) run_phase(phase);
@@ -226,6 +233,7 @@ void Runner::read_start_time() {
 }
 
 void Runner::run_phase(const Phase& phase) {
+  if (has_ended(phase)) return print_progress("too late for phase " + phase.name);
   const Duration health_wait = wait_until_healthy(phase.health_timeout);
   print_progress("phase " + phase.name);
   scale_rates(phase);
@@ -236,6 +244,7 @@ void Runner::run_phase(const Phase& phase) {
       },
       random_, phase.has_windows ? phase.duration : 0ns);
   Schedule schedule = wait_for_start(phase);
+  const Duration start_delay = std::max(BootClock::now() - schedule.measurement_start, 0ns);
   if (!phase.faults.empty()) schedule.fault_time = &fault_time_;
   fault_time_ = kNever;
   phase_end_ = schedule.end;
@@ -245,8 +254,10 @@ void Runner::run_phase(const Phase& phase) {
 
   if (phase.group_names.empty()) sleep_until(schedule.end);
   const std::vector<VolumeResult> results = collect_results();
-  if (part_writer_) part_writer_->write_phase(report_, results);
+  const Counters counters = workers_->sum_counters();
+  if (part_writer_) part_writer_->write_phase(report_, phase, results, counters, start_delay);
   PhaseReport report = summarize_phase(phase, results, report_.find_phase(phase.baseline));
+  report.counters = counters;
   report.recovery = recovery;
   report.worker_utilizations = workers_->get_utilizations();
   report.health_wait = health_wait;
@@ -255,25 +266,26 @@ void Runner::run_phase(const Phase& phase) {
   report_.phases.push_back(std::move(report));
 }
 
-// A part that is late shortens its warm-up, so that all parts measure the same interval.
-Schedule Runner::wait_for_start(const Phase& phase) const {
+// Returns when the warm-up of `phase` starts, which for a part may be in the past.
+TimePoint Runner::get_start_time(const Phase& phase) const {
   const TimePoint now = BootClock::now();
-  TimePoint start = now + kStartDelay;
-  if (options_.part) {
-    start = now + (part_.start_time - std::chrono::system_clock::now()) +
-            get_phase_offset(scenario_, phase);
-  }
+  if (!options_.part) return now + kStartDelay;
+  return now + (part_.start_time - std::chrono::system_clock::now()) +
+         get_phase_offset(scenario_, phase);
+}
+
+bool Runner::has_ended(const Phase& phase) const {
+  return get_start_time(phase) + phase.warm_up + phase.duration <= BootClock::now();
+}
+
+// A part that is late shortens its warm-up, so that all parts measure the same interval. If it is
+// later still, the arrivals since the start of that interval are its backlog.
+Schedule Runner::wait_for_start(const Phase& phase) const {
+  const TimePoint start = get_start_time(phase);
   const TimePoint measurement_start = start + phase.warm_up;
-  if (measurement_start < now) {
-    throw Error(StatusCode::kUnavailable,
-                fmt::format("this part is {:.1f} s too late for phase {}; {}",
-                            get_seconds(now - measurement_start), phase.name,
-                            report_.phases.empty()
-                                ? "choose a later --start-at, and check the clock"
-                                : "lower the load, or raise the previous phase's drain"));
-  }
   sleep_until(start - kStartDelay);
-  return {std::max(start, now), measurement_start, measurement_start + phase.duration};
+  return {std::clamp(BootClock::now(), start, measurement_start), measurement_start,
+          measurement_start + phase.duration};
 }
 
 void Runner::scale_rates(const Phase& phase) {

@@ -44,12 +44,15 @@ const VolumeLoad& Worker::add_load(const Workload& workload, BlockVerifier& veri
 std::future<void> Worker::run_loads(const Schedule& schedule) {
   return post_task([this, schedule] {
     const std::vector<std::uint64_t> initial_counts = read_failover_counts();
+    const Counters initial_counters = transport_->read_counters();
     const TimePoint start_time = BootClock::now();
     const Duration initial_busy_time = reactor::get_thread_busy_time();
     generator_->start(schedule);
     run_generator();
     utilization_ = 1.0 * (reactor::get_thread_busy_time() - initial_busy_time) /
                    std::max(BootClock::now() - std::max(start_time, schedule.start), 1ns);
+    counters_ = transport_->read_counters();
+    for (const auto& [key, value] : initial_counters) counters_[key] -= value;
     failover_counts_ = read_failover_counts();
     for (std::size_t index = 0; index < initial_counts.size(); ++index) {
       failover_counts_[index] -= initial_counts[index];

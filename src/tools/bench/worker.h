@@ -40,7 +40,8 @@ class Worker {
   // The future is ready when every request of the added loads has completed.
   std::future<void> run_loads(const Schedule& schedule);
 
-  // Returns the count during the last run_loads.
+  // Both return the counts during the last run_loads.
+  const Counters& get_counters() const { return counters_; }
   std::uint64_t get_failover_count(std::size_t volume_index) const {
     return failover_counts_[volume_index];
   }
@@ -57,6 +58,7 @@ class Worker {
   std::vector<std::string> volume_names_;
   std::vector<std::uint64_t> failover_counts_;
   double utilization_ = 0;
+  Counters counters_;
   std::unique_ptr<Generator> generator_;  // Outlives the requests that transport_ holds.
   std::unique_ptr<Transport> transport_;
   std::packaged_task<void()> task_;

@@ -99,4 +99,10 @@ std::vector<double> WorkerPool::get_utilizations() const {
   return utilizations;
 }
 
+Counters WorkerPool::sum_counters() const {
+  Counters counters;
+  for (const auto& worker : workers_) add_counters(counters, worker->get_counters());
+  return counters;
+}
+
 }  // namespace keel::bench

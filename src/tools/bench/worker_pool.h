@@ -67,6 +67,7 @@ class WorkerPool {
   std::vector<VolumeResult> get_results() const;
   // Returns each worker's Worker::get_utilization.
   std::vector<double> get_utilizations() const;
+  Counters sum_counters() const;
 
  private:
   struct Assignment {

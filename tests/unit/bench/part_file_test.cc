@@ -21,12 +21,12 @@ using testing::ThrowsMessage;
 constexpr std::uint32_t kPartCount = 3;
 constexpr std::string_view kScenario = R"(
 group = [
-  {name = "tenant", count = 20, working_set = "1MiB", rate_iops = 900, limit_iops = 1000},
+  {name = "tenant", count = 20, working_set = "1MiB", reservation_share = 0.9, limit_iops = 1000},
   {name = "bulk", role = "aggressor", working_set = "1MiB", depth = 4, reservation_iops = 500},
 ]
 phase = [
-  {name = "first", duration = "2s", windows = true},
-  {name = "second", duration = "2s", windows = true, baseline = "first"},
+  {name = "first", rate_share = 0.5, duration = "2s", windows = true},
+  {name = "second", rate_share = 0.5, duration = "2s", windows = true, baseline = "first"},
 ])";
 
 // Writes the parts of a run with random measurements, and summarizes those directly as `expected`.
@@ -46,7 +46,8 @@ class PartFileTest : public testing::Test {
       std::vector<VolumeResult> all_results;
       for (std::uint32_t index = 0; index < kPartCount; ++index) {
         const std::vector<VolumeResult> results = generate_results(plans[index], phase);
-        writers[index].write_phase(totals, results);
+        writers[index].write_phase(totals, phase, results, {{"request_count", index}}, 0s);
+        last_results = results;
         all_results.insert(all_results.end(), results.begin(), results.end());
       }
       std::ranges::sort(all_results, {}, [](const VolumeResult& result) {
@@ -54,6 +55,7 @@ class PartFileTest : public testing::Test {
       });
       expected.phases.push_back(
           summarize_phase(phase, all_results, expected.find_phase(phase.baseline)));
+      expected.phases.back().counters = {{"request_count", 0 + 1 + 2}};
     }
     for (PartWriter& writer : writers) writer.write_end(totals);
   }
@@ -64,6 +66,7 @@ class PartFileTest : public testing::Test {
     LatencyTimeline& timeline = timelines.emplace_back(phase.duration);
     for (VolumePlan& plan : volumes) {
       plan.p99_budget = 1ms;
+      plan.qos.reservation_iops = 1000;
       plan.rate_share = 0.5;
       plan.replica_node_names = {fmt::format("node-{}", random() % 4)};
       Measurement& measurement = measurements.emplace_back();
@@ -94,6 +97,18 @@ class PartFileTest : public testing::Test {
     return results;
   }
 
+  void expect_missed_phases(std::uint32_t part_index, const std::vector<bool>& is_missing) {
+    const MergedReport merged = merge_parts(scenario, paths);
+    EXPECT_THAT(merged.incomplete_indexes, ElementsAre(part_index));
+    ASSERT_EQ(merged.report.phases.size(), is_missing.size());
+    for (std::size_t index = 0; index < is_missing.size(); ++index) {
+      const PhaseReport& phase = merged.report.phases[index];
+      EXPECT_EQ(phase.parts.at(part_index).is_missing, is_missing[index]);
+      EXPECT_DOUBLE_EQ(phase.total.offered_iops, expected.phases[index].total.offered_iops);
+      EXPECT_EQ(phase.total.iops < expected.phases[index].total.iops, is_missing[index]);
+    }
+  }
+
   void expect_rejection(std::string_view message) {
     EXPECT_THAT([&] { merge_parts(scenario, paths); }, ThrowsMessage<Error>(HasSubstr(message)));
   }
@@ -104,23 +119,44 @@ class PartFileTest : public testing::Test {
   std::deque<std::vector<VolumePlan>> plans;
   std::deque<Measurement> measurements;
   std::deque<LatencyTimeline> timelines;
+  std::vector<VolumeResult> last_results;  // Of the last part in the last phase.
   std::vector<fs::path> paths;
   Report expected{.interface_name = "native", .volume_count = 21, .checked_block_count = 300};
 };
 
 TEST_F(PartFileTest, MergedReportEqualsReportOfOneProcess) {
   std::swap(paths.front(), paths.back());
-  const MergedReport merged = merge_parts(scenario, paths);
-  EXPECT_TRUE(merged.incomplete_paths.empty());
+  MergedReport merged = merge_parts(scenario, paths);
+  EXPECT_TRUE(merged.incomplete_indexes.empty());
+  for (PhaseReport& phase : merged.report.phases) {
+    double iops = 0;
+    for (const PartReport& part : std::exchange(phase.parts, {})) iops += part.total.iops;
+    EXPECT_DOUBLE_EQ(iops, phase.total.iops);
+  }
   EXPECT_EQ(format_report_json(merged.report), format_report_json(expected));
 }
 
-TEST_F(PartFileTest, TruncatedPartLimitsReportToItsPhases) {
+TEST_F(PartFileTest, TruncatedPartMissesItsLaterPhases) {
   fs::resize_file(paths[1], fs::file_size(paths[1]) * 3 / 4);
-  const MergedReport merged = merge_parts(scenario, paths);
-  EXPECT_THAT(merged.incomplete_paths, ElementsAre(paths[1]));
-  expected.phases.pop_back();
-  EXPECT_EQ(format_report_json(merged.report), format_report_json(expected));
+  expect_missed_phases(1, {false, true});
+}
+
+TEST_F(PartFileTest, PartWithEmptyFileMissesEveryPhase) {
+  fs::resize_file(paths[0], 0);
+  expect_missed_phases(0, {true, true});
+}
+
+TEST_F(PartFileTest, PartWithoutFileMissesEveryPhase) {
+  paths.pop_back();
+  expect_missed_phases(2, {true, true});
+}
+
+TEST_F(PartFileTest, LatePartMissesOnlyThePhaseThatItSkipped) {
+  PartWriter writer{paths[2]};
+  writer.write_header(scenario, {.index = 2, .count = kPartCount});
+  writer.write_phase({}, scenario.phases[1], last_results, {}, 0s);
+  writer.write_end({});
+  expect_missed_phases(2, {true, false});
 }
 
 TEST_F(PartFileTest, ErrorOfOnePartIsReported) {
@@ -132,11 +168,11 @@ TEST_F(PartFileTest, ErrorOfOnePartIsReported) {
   EXPECT_EQ(report.first_error, "stale block");
 }
 
-TEST_F(PartFileTest, RejectsMissingAndDuplicateParts) {
+TEST_F(PartFileTest, RejectsDuplicatePartsAndOtherCounts) {
+  PartWriter{paths[2]}.write_header(scenario, {.index = 2, .count = kPartCount + 1});
+  expect_rejection("has another number of parts than");
   paths.back() = paths.front();
   expect_rejection("has the same --part as");
-  paths.pop_back();
-  expect_rejection("is one of 3 parts, but --merge has 2 files");
 }
 
 TEST_F(PartFileTest, RejectsOtherRunsAndScenarios) {

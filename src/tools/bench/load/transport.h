@@ -4,6 +4,7 @@
 
 #include "common/base/time.h"
 #include "keel/request.h"
+#include "tools/bench/load/counters.h"
 #include "tools/bench/load/sliding_window.h"
 
 namespace keel::bench {
@@ -33,6 +34,8 @@ class Transport {
 
   // Returns zero if the interface does not expose failovers.
   virtual std::uint64_t get_failover_count(std::size_t volume_index) const = 0;
+  // Returns the totals since the attach, or none if the interface does not expose them.
+  virtual Counters read_counters() const { return {}; }
 };
 
 }  // namespace keel::bench

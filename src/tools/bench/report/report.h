@@ -105,6 +105,16 @@ struct RecoveryReport {
   std::uint64_t resync_bytes = 0;
 };
 
+// What one part of a merged run did in a phase.
+struct PartReport {
+  // The part died, has no file, or was late for the whole phase. It offered its load in vain.
+  bool is_missing = false;
+  Duration start_delay{};  // By how much it was late for the end of the warm-up.
+  LoadReport total;
+  LatencySummary generator_lateness;
+  Counters counters;
+};
+
 struct PhaseReport {
   Phase phase;
   Duration health_wait{};
@@ -118,6 +128,8 @@ struct PhaseReport {
   LoadReport total;
   LatencySummary generator_lateness;
   std::vector<double> worker_utilizations;  // Empty in a report that is merged from parts.
+  Counters counters;                        // From the start of the warm-up to the last completion.
+  std::vector<PartReport> parts;            // By Part::index. Only a merged report has them.
 
   // Returns the pool that is highest against its budget or, without budgets, in absolute terms.
   const PoolReport* find_worst_pool(Operation operation) const;

@@ -74,6 +74,14 @@ Json encode(const WindowReport& window) {
           {"p99_us", get_microseconds(window.p99)}};
 }
 
+Json encode(const PartReport& part) {
+  return {{"is_missing", part.is_missing},
+          {"start_delay_seconds", get_seconds(part.start_delay)},
+          {"total", encode(part.total)},
+          {"generator_lateness", encode(part.generator_lateness)},
+          {"counters", part.counters}};
+}
+
 Json encode(const GroupReport& group);
 Json encode(const PhaseReport& report);
 
@@ -110,6 +118,8 @@ Json encode(const PhaseReport& report) {
           {"worst_write_pool", encode(report.find_worst_pool(Operation::kWrite))},
           {"generator_lateness", encode(report.generator_lateness)},
           {"worker_utilizations", report.worker_utilizations},
+          {"counters", report.counters},
+          {"parts", encode(report.parts)},
           {"groups", encode(report.groups)}};
 }
 

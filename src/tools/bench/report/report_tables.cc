@@ -148,6 +148,31 @@ std::string format_worst_window(const std::vector<WindowReport>& windows) {
                      get_seconds(worst.start));
 }
 
+std::string format_request_times(const Counters& counters) {
+  const auto request_count = counters.find("request_count");
+  if (request_count == counters.end() || request_count->second == 0) return "";
+  std::vector<std::string> stages;
+  for (const std::string stage :
+       {"own_cap", "client_queue", "network", "shard_queue", "media", "failover"}) {
+    stages.push_back(
+        fmt::format("{} {}", stage, counters.at(stage + "_ns") / request_count->second / 1000));
+  }
+  return fmt::format("  Mean us of a request in the library: {}\n", fmt::join(stages, ", "));
+}
+
+std::string format_missing_parts(const std::vector<PartReport>& parts) {
+  std::vector<std::size_t> indexes;
+  double offered_iops = 0;
+  for (std::size_t index = 0; index < parts.size(); ++index) {
+    if (!parts[index].is_missing) continue;
+    indexes.push_back(index);
+    offered_iops += parts[index].total.offered_iops;
+  }
+  if (indexes.empty()) return "";
+  return fmt::format("  MISSED {:.0f} IOPS of the parts without a result: {}\n", offered_iops,
+                     fmt::join(indexes, ", "));
+}
+
 std::string format_phase(const PhaseReport& report, std::uint64_t storage_core_count,
                          bool lists_volumes) {
   std::string text = fmt::format("\nPhase {}: {:g} s, {:.0f}% reads", report.phase.name,
@@ -157,7 +182,8 @@ std::string format_phase(const PhaseReport& report, std::uint64_t storage_core_c
                         fault.fault.node_number, get_seconds(fault.fault.time));
   }
   text += '\n' + format_load_table(report, lists_volumes) + format_pool_table(report) +
-          format_distribution_table(report) + '\n';
+          format_distribution_table(report) + '\n' + format_missing_parts(report.parts) +
+          format_request_times(report.counters);
   if (storage_core_count > 0) {
     text +=
         fmt::format("  IOPS per storage core: {:.0f}\n", report.total.iops / storage_core_count);
