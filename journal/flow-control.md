@@ -108,7 +108,6 @@ did not grow with the queue, so a growing queue was underestimated.
 ## What remains
 | | Why |
 |---|---|
-| A bulk write waits 40 ms for a killed node, where TCP's reset was immediate | A shorter failure timeout would turn every stall of 10 ms into a sync. ICMP's "port unreachable" could end the rounds early; the port does not report it |
 | Beside a node whose CPU or link stalls, the longest request took 68 and 41 ms, for a target of 10 | Not traced |
 | Twelve importing cores on 1 Gbit/s give a neighbor 5.0 ms | A window below one packet needs pacing |
 | Forty volumes that burst on one core: 21 ms, from 25 | Their 2,560 writes cost that core 7.7 ms, above the budget |

@@ -214,7 +214,10 @@ def test_sparse_volume_is_verified_and_misses_the_map_cache(
 
 
 def test_clients_without_backoff_return_to_a_restarted_node(start_cluster, write_scenario):
-    """A bypass counts as a failover once its node has restarted, or has been silent for 3 s."""
+    """A bypass counts as a failover once its node has restarted, or has been silent for 3 s.
+
+    Either passes here. LateReplicaTest checks that the clients detect the restart before that.
+    """
     cluster = start_cluster(media="ram")
     scenario = write_scenario("""
         [[group]]

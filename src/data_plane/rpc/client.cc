@@ -10,7 +10,14 @@ Client::Client(qos::CoreScheduler& scheduler, BufferPool& buffers, io::Network& 
                   options.offer),
       network_(network),
       initial_window_bytes_(options.initial_window_bytes),
-      random_(options.random_seed) {}
+      random_(options.random_seed) {
+  stream_port_.on_stream_end = [this](const Endpoint& server) {
+    for (Connection* const connection : get_connections()) {
+      if (connection != nullptr)
+        static_cast<ClientConnection*>(connection)->handle_stream_end(server);
+    }
+  };
+}
 
 Path Client::get_udp_path(const Endpoint& server) {
   io::PacketPort*& port = udp_ports_[server.is_ipv4() ? 1 : 0];

@@ -131,6 +131,7 @@ void ClientConnection::on_arrival(const Arrival& arrival) {
   update_path(arrival);
   learn_timeout(/*has_loss=*/lost_count > 0 || arrival.follows_gap || has_missing_packets());
   receive_time_ = now;
+  listener_state_ = ListenerState::kUnchecked;
   timeout_count_ = 0;
   awaits_probe_answer_ = is_last_probe_refused_ = was_probe_refused_ = false;
   const bool has_new_status = arrival.is_newest && server_status_ != header.server_status;
@@ -253,6 +254,7 @@ void ClientConnection::handle_welcome(MutableBytes packet, const Path& source) {
   start_session(session->secret, welcome.connection_id, {source.port, server_});
   is_established_ = true;
   late_since_ = kNever;
+  listener_state_ = ListenerState::kUnchecked;
   receive_time_ = get_time();
   timeout_count_ = 0;
   window_ = CongestionWindow{client_.initial_window_bytes_};
@@ -284,6 +286,19 @@ void ClientConnection::handle_unknown_connection(Bytes body) {
   }
   if (timeout_count_ == 0 || std::exchange(is_last_probe_refused_, true)) return;
   if (get_time() >= silence_start_ + kTcpDelay) set_deadline(get_time() + get_timeout());
+}
+
+// A probe on that stream would overtake the packets in the server's socket, and have them repeated.
+void ClientConnection::check_listener() {
+  if (!is_established_ || listener_state_ != ListenerState::kUnchecked) return;
+  listener_state_ = ListenerState::kChecked;
+  client_.stream_port_.open_stream(server_);
+}
+
+void ClientConnection::handle_stream_end(const Endpoint& server) {
+  if (listener_state_ != ListenerState::kChecked || server != server_) return;
+  listener_state_ = ListenerState::kClosed;
+  observer_.on_health_change();
 }
 
 void ClientConnection::disconnect() {

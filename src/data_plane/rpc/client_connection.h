@@ -20,7 +20,8 @@ class ConnectionObserver {
   // The connection was established, and now reconnects. Each unanswered request may or may not have
   // reached its handler, and none will be answered. Earlier MessageIds are void.
   virtual void on_disconnect() = 0;
-  // The result of is_late or get_server_status has changed, but not by one of the events above.
+  // The result of is_late, has_server_exited or get_server_status has changed, but not by one of
+  // the events above.
   virtual void on_health_change() {}
   // The server shares no version or level with the client, which keeps trying.
   virtual void on_incompatible_server(const Offer& /*offer*/) {}
@@ -72,6 +73,12 @@ class ClientConnection final : public Connection {
   // The server is late because the path passes only packets that are too small for data.
   bool is_blocked() const { return mtu_.is_blocked(); }
 
+  // Requires is_late(). Opens a TCP stream, which the kernel of a stalled server accepts, and that
+  // of an exited one refuses.
+  void check_listener();
+  // That check has failed during the present silence. Nothing authenticates this.
+  bool has_server_exited() const { return listener_state_ == ListenerState::kClosed; }
+
   // Sends a probe, unless one has just been sent. A padded one is as large as data needs.
   void request_probe(bool is_padded = false);
   // Returns when the latest such probe that the server has answered was sent.
@@ -81,6 +88,8 @@ class ClientConnection final : public Connection {
 
  private:
   friend class Client;
+
+  enum class ListenerState : std::uint8_t { kUnchecked, kChecked, kClosed };
 
   void handle_packet(const PacketHeader& header, MutableBytes packet, const Path& source);
   void on_message(const Message& message) override;
@@ -97,6 +106,7 @@ class ClientConnection final : public Connection {
   void handle_refusal(Bytes body);
   void handle_welcome(MutableBytes packet, const Path& source);
   void handle_unknown_connection(Bytes body);
+  void handle_stream_end(const Endpoint& server);
   void disconnect();
 
   void update_path(const Arrival& arrival);
@@ -133,6 +143,7 @@ class ClientConnection final : public Connection {
   std::uint8_t recent_loss_count_ = 0;  // Packets that have shown a loss, less those that have not.
   // By Urgency: the probes that have found nothing missing since the last request or reply.
   std::array<std::uint8_t, 2> backoff_counts_{};
+  ListenerState listener_state_ = ListenerState::kUnchecked;  // Since the last packet.
   bool is_established_ = false;
   bool awaits_probe_answer_ = false;
   bool has_deferred_timeout_ = false;

@@ -77,6 +77,7 @@ TimePoint FailureDetector::update_member(std::size_t index,
     suspicion.round_start = std::max(suspicion.round_start, now);
     suspicion.round_length = {};
   }
+  suspicion.has_exited |= has_quorum && suspect->has_server_exited();
   if (get_verdict(index) == Verdict::kFailed) return kNever;
   if (const TimePoint round_end = suspicion.round_start + suspicion.round_length; now < round_end)
     return round_end;
@@ -92,6 +93,7 @@ TimePoint FailureDetector::update_member(std::size_t index,
       ++suspicion.missed_round_count;
       suspicion.missed_time += suspicion.round_length;
       if (get_verdict(index) == Verdict::kFailed) return kNever;
+      if (get_verdict(index) == Verdict::kStalled) suspect->check_listener();
       // The last round ends with the failure_timeout, but is no shorter than its predecessor.
       suspicion.round_length = std::clamp(failure_timeout_ - suspicion.missed_time,
                                           suspicion.round_length, 2 * suspicion.round_length);
@@ -114,8 +116,8 @@ TimePoint FailureDetector::update_member(std::size_t index,
 Verdict FailureDetector::get_verdict(std::size_t member_index) const {
   const Suspicion& suspicion = suspicions_[member_index];
   if (suspicion.late_since == kNever) return Verdict::kGood;
-  if (suspicion.missed_round_count >= kFailedRoundCount &&
-      suspicion.missed_time >= failure_timeout_) {
+  if (suspicion.has_exited || (suspicion.missed_round_count >= kFailedRoundCount &&
+                               suspicion.missed_time >= failure_timeout_)) {
     return Verdict::kFailed;
   }
   if (!suspicion.has_quorum) return Verdict::kUnknown;

@@ -25,7 +25,7 @@ class FailureDetector {
   static constexpr std::size_t kMemberCountMax = 8;
 
   // A member has failed once at least four rounds that add up to `failure_timeout` count against
-  // it.
+  // it, or once it has stalled and its host refuses TCP.
   explicit FailureDetector(Duration failure_timeout) : failure_timeout_(failure_timeout) {}
 
   // Call it when a member's connection reports an event other than a reply, and at the time that it
@@ -44,6 +44,7 @@ class FailureDetector {
     Duration missed_time{};
     std::uint32_t missed_round_count = 0;
     bool has_quorum = false;        // Enough other members are not late.
+    bool has_exited = false;        // See ClientConnection::has_server_exited.
     bool is_deferred = false;       // The end of the round waits for the input of this core.
     bool is_round_overdue = false;  // The quorum did not answer in time, so the round is void.
   };

@@ -35,6 +35,11 @@ void StreamPort::mark_ready(Stream& stream) {
   observer_->on_readable();
 }
 
+void StreamPort::open_stream(const Endpoint& destination) {
+  if (network_ != nullptr && !streams_.contains(destination))
+    add_stream(destination, network_->connect(destination));
+}
+
 void StreamPort::close_idle_streams() {
   while (has_streams() &&
          streams_by_receive_time_.front().receive_time + kIdleTimeout <= timers_.get_time()) {
@@ -72,7 +77,11 @@ std::span<const io::ReceivedPacket> StreamPort::receive_packets() {
   flush_packets();
   if (std::exchange(has_pending_stream_, false)) accept_stream();
   if (ready_streams_.empty()) return {};
-  if (Stream& stream = take_front(ready_streams_); !read_stream(stream)) close_stream(stream);
+  if (Stream& stream = take_front(ready_streams_); !read_stream(stream)) {
+    const Endpoint peer = stream.peer;
+    close_stream(stream);
+    on_stream_end(peer);
+  }
   if (!ready_streams_.empty()) observer_->on_readable();
   return received_packets_;
 }
@@ -107,10 +116,8 @@ MutableBytes StreamPort::start_packet(const Endpoint& destination, std::size_t b
 }
 
 void StreamPort::queue_packet(std::size_t byte_count) {
-  if (!streams_.contains(destination_)) {
-    if (network_ == nullptr) return;
-    add_stream(destination_, network_->connect(destination_));
-  }
+  open_stream(destination_);
+  if (!streams_.contains(destination_)) return;
   Stream& stream = streams_.at(destination_);
   if (stream.output.size() >= kStreamOutputBytesMax ||
       (output_bytes_ >= kOutputBytesMax && stream.is_socket_full)) {

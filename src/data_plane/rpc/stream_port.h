@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <vector>
@@ -25,6 +26,8 @@ class StreamPort final : public io::PacketPort, private io::SocketObserver {
   StreamPort(const TimerQueue& timers, std::unique_ptr<io::Listener> listener);
 
   bool has_streams() const { return !streams_.empty(); }
+  // Connects to `destination`, unless there is a stream to it. Only a client's port can.
+  void open_stream(const Endpoint& destination);
   // Closes the streams that have received nothing for kIdleTimeout.
   void close_idle_streams();
 
@@ -36,6 +39,9 @@ class StreamPort final : public io::PacketPort, private io::SocketObserver {
   MutableBytes start_packet(const Endpoint& destination, std::size_t bytes_max) override;
   void queue_packet(std::size_t byte_count) override;
   void flush_packets() override;
+
+  // receive_packets calls it for a stream that could not connect, or that its peer has ended.
+  std::function<void(const Endpoint& peer)> on_stream_end = [](const Endpoint&) {};
 
  private:
   struct ReadyTag;

@@ -47,6 +47,7 @@ void SimulatedPacketPort::queue_packet(std::size_t byte_count) {
 void SimulatedPacketPort::flush_packets() {
   started_packet_.reset();
   for (Packet& packet : std::exchange(output_, {})) {
+    if (interface_.network_.unpowered_hosts_.contains(interface_.host_)) continue;
     if (interface_.network_.packet_filter_ && !interface_.network_.packet_filter_(packet)) continue;
     interface_.network_.send_packet(std::move(packet));
   }

@@ -145,6 +145,40 @@ TEST(CongestionTest, AFloodOfProbesDoesNotStopAShardsOtherWork) {
   EXPECT_EQ(client.get_volume().get_statistics().failover_count, 0);
 }
 
+TEST(CongestionTest, BulkWriteStartsWhileProbesNeverLeaveAShardsSocketEmpty) {
+  TestCluster cluster;
+  cluster.network.set_options({.latency = {25us, 25us, 0}, .buffer_bytes = 4 << 20});
+  TestClient client{cluster, TestCluster::make_lease(1)};
+  client.run(Operation::kWrite, 0, kBlockBytes, 1);
+  RpcHost host{cluster.loop, cluster.network, kClientHost};
+  std::deque<IdleConnection> connections;
+  while (connections.size() < 300) connections.emplace_back(host.client);
+  cluster.loop.run_for(200ms);
+
+  // The write is first in the socket.
+  TestNode& node = cluster.get_node(0);
+  node.process.set_paused(true);
+  ASSERT_TRUE(client.submit(Operation::kWrite, 0, kBlockBytes, 2).is_ok());
+  Timer flood_timer{[&] {
+    for (IdleConnection& idle : connections) idle.connection.request_probe();
+    host.scheduler.get_timers().schedule(flood_timer, host.scheduler.get_time() + 50us);
+  }};
+  host.scheduler.get_timers().schedule(flood_timer, cluster.loop.get_time() + 100us);
+  const std::uint64_t sent_count = host.client.get_statistics().probe_count;
+  ASSERT_TRUE(cluster.loop.run_until(
+      [&] { return host.client.get_statistics().probe_count > sent_count + 3000; }, 1s));
+  flood_timer.cancel();
+
+  const auto get_probe_count = [&] {
+    return node.shard->get_network_statistics().server.probe_count;
+  };
+  const std::uint64_t received_count = get_probe_count();
+  node.process.set_paused(false);
+  ASSERT_TRUE(
+      cluster.loop.run_until([&] { return node.shard->get_statistics().write_count == 2; }, 1s));
+  EXPECT_LT(get_probe_count() - received_count, 1000);
+}
+
 class PullAdmissionTest : public testing::Test {
  protected:
   struct TestPull final : shard::PullAdmission::Pull {

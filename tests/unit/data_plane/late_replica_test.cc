@@ -23,6 +23,12 @@ class LateReplicaTest : public testing::Test {
   void set_paused(std::uint32_t node_index, bool is_paused) {
     cluster_.get_node(node_index).process.set_paused(is_paused);
   }
+  // Unlike TestCluster::kill_node, it loses the packets that tell the clients.
+  void crash_node(std::uint32_t node_index) {
+    cluster_.network.set_packet_filter([](const simulation::Packet&) { return false; });
+    cluster_.kill_node(node_index);
+    cluster_.network.set_packet_filter(nullptr);
+  }
   client::HolderStatistics get_statistics() { return client_.get_volume().get_statistics(); }
   ShardStatistics get_shard_statistics(std::uint32_t node_index) {
     return cluster_.get_node(node_index).shard->get_statistics();
@@ -354,6 +360,29 @@ TEST_F(LateReplicaTest, OnlyAStripeWithARequestLeavesAKilledNodeAtOnce) {
   EXPECT_TRUE(client_.get_volume().get_report().stripes[2].is_available);
   cluster_.loop.run_for(200ms);
   EXPECT_EQ(get_statistics().failover_count, 2);
+}
+
+TEST_F(LateReplicaTest, LargeWriteAboveTheReservationWaitsBrieflyForAKilledNode) {
+  TestClient client{cluster_, TestCluster::make_lease(1, {}, LeaseEpoch{1}, VolumeId{2})};
+  client.run(Operation::kWrite, 0, kChunkBytes, 1);
+  crash_node(0);
+  const TimePoint start_time = cluster_.loop.get_time();
+  const TestRequest& write = client.run(Operation::kWrite, 0, kChunkBytes, 2);
+  EXPECT_EQ(write.code, StatusCode::kOk);
+  EXPECT_LT((write.completion_time - start_time) / 1us, 5000);
+}
+
+// Without a restart, the bypass would last until the node has been silent for 3 s.
+TEST_F(LateReplicaTest, BypassBecomesAFailoverSoonAfterItsNodeHasRestarted) {
+  crash_node(0);
+  run_requests(Operation::kWrite, 1);
+  cluster_.loop.run_for(500ms);
+  ASSERT_EQ(get_statistics().bypass_count, 1);
+  ASSERT_EQ(get_statistics().failover_count, 0);
+  cluster_.start_node(0);
+  EXPECT_TRUE(cluster_.loop.run_until([&] { return get_statistics().failover_count > 0; }, 600ms));
+  cluster_.loop.run_for(100ms);
+  expect_last_write_on_first_replica();
 }
 
 TEST_F(LateReplicaTest, TooManyMissedBlocksAreSyncedInstead) {

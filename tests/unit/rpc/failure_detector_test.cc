@@ -76,6 +76,21 @@ TEST_F(FailureDetectorTest, SilentMemberIsHedgedBypassedLeftAndTakenBack) {
   EXPECT_TRUE(wait_for_verdict(1, Verdict::kGood, 1ms));
 }
 
+TEST_F(FailureDetectorTest, ExitedMemberIsLeftOnceItHasStalled) {
+  start_writes(100);
+  servers[1].crash();
+  callers[1].post_calls(kWrite);
+  ASSERT_TRUE(wait_for_verdict(1, Verdict::kFailed, 3ms));
+  EXPECT_THAT(worst_verdicts,
+              testing::ElementsAre(Verdict::kGood, Verdict::kFailed, Verdict::kGood));
+
+  servers[1].start();
+  ASSERT_TRUE(wait_for_verdict(1, Verdict::kGood, 300ms));
+  start_writes(100);
+  silence_member(1);
+  EXPECT_FALSE(wait_for_verdict(1, Verdict::kFailed, kFailureTimeout - 5ms));
+}
+
 TEST_F(FailureDetectorTest, RequestsThatWaitInAMemberAreNoFailure) {
   start_writes(0);
   callers[0].post_calls({.service_time = 3s});

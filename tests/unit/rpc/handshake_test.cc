@@ -174,7 +174,7 @@ TEST_F(HandshakeTest, TwoThousandClientsReconnectWithinTheBudgetBesideLiveReques
   const auto is_crowd_established = [&] { return established_count == kClientCount; };
   ASSERT_TRUE(world.loop.run_until(is_crowd_established, 600ms));
 
-  echo.crash();
+  echo.server.reset();  // It tells all clients at once.
   echo.start();
   caller.set_closed_loop(kRead, 1);
   for (Caller& member : crowd) member.post_calls({});

@@ -1,0 +1,21 @@
+# Telling a killed node from a stalled one
+
+**Problem.** TCP had reset a killed node's connections at once. Over UDP it is as silent as a paused one, so every write that may
+not bypass a stalled replica waited for the failure timeout of 40 ms: bulk writes, those of degraded stripes, and those of
+three copies with two dead nodes. In `bench/failover`, 80 to 87% of the requests in flight at a kill ended within 10 ms, and 100% before.
+
+| Option | Result |
+|---|---|
+| ICMP's "port unreachable" | Not built. Linux sends a host a burst of 6, and then one a second, except on loopback. So it would pass the benchmark, and reach few cores of a real host. `IP_RECVERR` also fails the next send of the shared socket, to whichever shard |
+| A shorter failure timeout | Not built. Every stall of 10 ms would become a sync |
+| `keel-teardown` sends a `close` with the node's keys | Not built. It would trust the memory of a process that has just crashed |
+| A standing TCP connection beside each UDP one | Not built. It costs a descriptor for each connection, and doubles the work of a restart |
+| **A TCP connection to a member that has stalled (chosen)** | On simulated time, a bulk write waits under 5 ms instead of 41 |
+
+The kernel accepts that connection for a paused process, and refuses it without a rate limit for a dead one. The stream stays for
+60 s, so repeated stalls cost one `accept`. It carries no probe, which would overtake the packets in the shard's socket and have them
+repeated. Nothing authenticates a refusal, so it counts only after the two rounds of a stall, and ends no connection. A firewall that rejects
+TCP thus makes every stall count as a failure.
+
+**A wrong test.** The first test passed without the change. A simulated host without power still sent the UDP packets of its
+destructors, so every "crash" and power loss since the switch of the transport had told the clients in order. Such a host is now silent.
