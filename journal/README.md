@@ -16,6 +16,7 @@ of its time; the [manual](../README.md#documentation) describes the present.
 - [400 storage machines](fleet-run.md)
 - [The main job on 400 machines with one transport](fleet-one-transport.md)
 - [Keeping a host's volumes on few stores](host-locality.md)
+- [Sharing packets at the fleet's rate](packet-sharing.md)
 - [Power loss and partitions on separate machines](power-loss.md)
 
 ## Scheduling and caps

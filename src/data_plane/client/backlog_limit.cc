@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "data_plane/rpc/packet.h"
+
 namespace keel::client {
 namespace {
 
@@ -21,6 +23,7 @@ constexpr Duration kDetectionDuration = 20 * kLatencyTarget;
 
 // Below qos::kReservationMargin, so that the shards also work off a backlog.
 constexpr double kReservationMargin = 1.03;
+constexpr int kPathQueueFactor = 32;
 constexpr double kGainMax = 0.25;
 // A shorter backlog is no standing queue.
 constexpr std::uint32_t kRequestCountMin = 32;
@@ -38,11 +41,20 @@ Duration BacklogLimit::get_queue_time(Duration age) const {
   return age - std::min(media_time_, kMediaTimeMax) - base_round_trip_;
 }
 
+// On a long path, a queue is mostly the traffic of others, which refusals would not shorten. The
+// limit bounds the queue on a link that is too slow for the volume. See journal/packet-sharing.md.
+bool BacklogLimit::fits_path(const Backlog& backlog) const {
+  return base_round_trip_ >= rpc::kLongRoundTrip && accepted_tag_.has_rate() &&
+         accepted_tag_.get_duration(backlog.incomplete_block_count) <=
+             base_round_trip_ +
+                 kPathQueueFactor * std::min(base_round_trip_, 4 * rpc::kLongRoundTrip);
+}
+
 bool BacklogLimit::is_exceeded(const Backlog& backlog, bool is_conforming, TimePoint now) const {
   const Time wait = backlog.block_count * time_per_block_;
   if (is_conforming || (accepted_tag_.has_rate() && accepted_tag_.get_time() <= now)) {
     return now < standing_queue_end_ && backlog.request_count >= kRequestCountMin &&
-           wait > (is_conforming ? kLatencyTarget : kReservedLatencyMax);
+           !fits_path(backlog) && wait > (is_conforming ? kLatencyTarget : kReservedLatencyMax);
   }
   // The estimate learns only while the oldest requests complete.
   return wait > kLatencyTarget ||

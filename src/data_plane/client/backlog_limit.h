@@ -26,6 +26,7 @@ class BacklogLimit {
     // collects at the slowest shard, and the requests to the others must not dilute it.
     std::uint64_t block_count = 0;
     Duration oldest_age{};  // Without the volume's own caps.
+    std::uint64_t incomplete_block_count = 0;
   };
 
   struct Completion {
@@ -60,6 +61,8 @@ class BacklogLimit {
 
   // Returns the part of `age` that a shorter backlog would have saved.
   Duration get_queue_time(Duration age) const;
+  // Whether the reservation has this much in flight at a round trip that the path may have.
+  bool fits_path(const Backlog& backlog) const;
   void update_time_per_block(const Completion& completion, TimePoint now);
   void detect_standing_queue(const Completion& completion, std::uint32_t request_count,
                              TimePoint now);

@@ -267,12 +267,12 @@ const PendingRequest* RequestPipeline::find_oldest_request() const {
 }
 
 BacklogLimit::Backlog RequestPipeline::get_backlog() const {
-  if (are_writes_blocked_) return {request_count_, backlog_block_count_};
+  if (are_writes_blocked_) return {request_count_, backlog_block_count_, {}, backlog_block_count_};
   const PendingRequest* const oldest = find_oldest_request();
   if (oldest == nullptr) return {request_count_};
   const bool is_issued = oldest->issued_bytes == oldest->request.length_bytes;
   return {request_count_, backlog_limit_.get_accepted_block_count() - oldest->first_block_number,
-          is_issued ? get_age(*oldest) : Duration{}};
+          is_issued ? get_age(*oldest) : Duration{}, backlog_block_count_};
 }
 
 Status RequestPipeline::check_backlog(const Request& request,

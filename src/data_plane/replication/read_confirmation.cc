@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <span>
+#include <tuple>
 #include <utility>
 
 namespace keel::replication {
@@ -78,24 +79,24 @@ void ReadConfirmer::request_confirmation(const StripeOperation& operation,
 
 // Among equals, the quorum is preferred: admission has booked its shards, and they have packets to
 // share. A lone bulk read's check avoids a quorum member that has a backlog, and any other check
-// a member whose packets wait.
+// a member whose packets wait. On a long path, a check first joins a packet that has yet to leave.
 MemberLink* ReadConfirmer::choose_member(SlotSet slots, bool avoids_backlog) const {
   const SlotSet quorum_slots = group_.get_quorum().get_slots();
   const auto get_rank = [&](const MemberLink& link) {
     const bool is_busy =
         avoids_backlog ? link.channel.get_shard_backlog() > 0 && quorum_slots.contains(link.slot)
                        : link.channel.get_queue_delay() > kAvoidedQueueDelayMin;
-    return std::pair{link.get_health(), is_busy};
+    return std::tuple{link.get_health(), link.channel.needs_new_packet(), is_busy};
   };
   MemberLink* best = nullptr;
-  std::pair<Health, bool> best_rank;
+  std::tuple<Health, bool, bool> best_rank;
   for (const SlotSet part : {slots & quorum_slots, slots - quorum_slots}) {
     for (const std::uint32_t slot : part) {
       MemberLink& link = group_.get_link(slot);
       if (!can_check(link)) continue;
       const auto rank = get_rank(link);
       // None can be better, and the others' links and connections are not in the cache.
-      if (rank == std::pair{Health::kGood, false}) return &link;
+      if (rank == std::tuple{Health::kGood, false, false}) return &link;
       if (best != nullptr && best_rank <= rank) continue;
       best = &link;
       best_rank = rank;

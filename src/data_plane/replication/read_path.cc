@@ -54,6 +54,9 @@ bool is_better_replica(const StripeOperation& operation, const MemberLink& link,
     if (has_slower_media(other, link)) return true;
     if (has_longer_queue(link, other)) return false;
     if (has_longer_queue(other, link)) return true;
+    if (const bool needs_packet = link.channel.needs_new_packet();
+        needs_packet != other.channel.needs_new_packet())
+      return !needs_packet;
   }
   return get_load(link) < get_load(other);
 }

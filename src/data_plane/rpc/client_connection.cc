@@ -21,8 +21,9 @@ constexpr int kLossCountMax = 8;
 // which suspends the other backoff. See journal/bugs/probe-storm.md.
 constexpr int kExcessProbeCountStep = 8;
 constexpr int kExcessProbeCountMax = 10 * kExcessProbeCountStep;
-// Requests that are more than this many sharing delays apart would seldom share a packet.
-constexpr int kSharingIntervalFactor = 4;
+// Requests that are on average more than this many sharing delays apart seldom share a packet.
+constexpr int kSharingIntervalFactor = 2;
+constexpr Duration kSharingDelayMax = 16 * kLongRoundTrip;
 
 std::size_t get_index(Urgency urgency) { return static_cast<std::size_t>(urgency); }
 
@@ -63,12 +64,25 @@ MessageId ClientConnection::send_request(HeadParts head, const Buffer& data,
   return send_message(head, data, options, slack);
 }
 
+// Where packets limit a network, waiting for as long as its queue shortens that queue by as much.
+// The window explains a queue of up to half of the base. See journal/packet-sharing.md.
+Duration ClientConnection::get_sharing_delay() const {
+  if (!is_established_ || !is_path_long()) return {};
+  const Duration base = window_.get_base_round_trip();
+  const Duration queue_delay = window_.get_round_trip() - base - base / 2;
+  return std::min(base / kSharingDelayDivisor, kLongRoundTrip) +
+         std::clamp(queue_delay, Duration{}, kSharingDelayMax);
+}
+
 Duration ClientConnection::choose_sharing_delay() {
   if (!is_path_long()) return {};
-  const Duration delay =
-      std::min(window_.get_base_round_trip() / kSharingDelayDivisor, kLongRoundTrip);
+  const Duration delay = get_sharing_delay();
   const TimePoint previous_time = std::exchange(request_time_, get_time());
-  return previous_time >= get_time() - kSharingIntervalFactor * delay ? delay : Duration{};
+  const TimePoint interval_start = std::max(previous_time, get_time() - 8 * kSharingDelayMax);
+  request_interval_ += (get_time() - interval_start - request_interval_) / 8;
+  // The next request may depend on the reply to the only one.
+  if (unanswered_counts_[0] + unanswered_counts_[1] == 1) return {};
+  return request_interval_ <= kSharingIntervalFactor * delay ? delay : Duration{};
 }
 
 void ClientConnection::reset() {
@@ -160,6 +174,7 @@ void ClientConnection::complete_header(PacketHeader& header) {
   header.window_kib = std::min(window_.get_bytes(), credit_bytes_) / 1024;
   header.path_packet_bytes = packet_bytes_;
   if (is_path_long()) header.flags |= kFlagLongPath;
+  if (get_sharing_delay() > kLongRoundTrip) header.flags |= kFlagLongQueue;
   if ((header.flags & kFlagWindowFull) != 0) window_.record_full_window();
 }
 
@@ -395,7 +410,8 @@ void ClientConnection::request_probe(bool is_padded) {
 
 Duration ClientConnection::get_timeout(Urgency urgency) const {
   const Duration round_trip = is_established_ ? window_.get_round_trip() : Duration{};
-  const Duration minimum = round_trip + round_trip / 4 + kTimeoutMin * (1 << timeout_exponent_);
+  const Duration minimum =
+      round_trip + round_trip / 4 + get_sharing_delay() + kTimeoutMin * (1 << timeout_exponent_);
   const int backoff_count = std::max(excess_probe_count_ / kExcessProbeCountStep - 1, 0);
   return std::max(timeouts_[get_index(urgency)], apply_backoff(minimum, backoff_count));
 }

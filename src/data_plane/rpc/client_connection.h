@@ -70,6 +70,9 @@ class ClientConnection final : public Connection {
            window_.get_bytes() < CongestionWindow::kInitialBytes;
   }
 
+  // The path is long, and no packet is waiting that a further request could share.
+  bool needs_new_packet() const { return is_path_long() && !waits_for_slack(); }
+
   // The server is late because the path passes only packets that are too small for data.
   bool is_blocked() const { return mtu_.is_blocked(); }
 
@@ -99,6 +102,7 @@ class ClientConnection final : public Connection {
   void on_sweep() override;
 
   bool is_path_long() const { return window_.get_base_round_trip() >= kLongRoundTrip; }
+  Duration get_sharing_delay() const;
   Duration choose_sharing_delay();
 
   void start_handshake(Duration delay);
@@ -163,6 +167,7 @@ class ClientConnection final : public Connection {
   TimePoint udp_answer_time_;
   TimePoint tcp_answer_time_ = kNever;     // The first one since UDP has last worked.
   TimePoint request_time_ = kImmediately;  // Of the last request on a long path.
+  Duration request_interval_{};            // The moving mean of the time between those.
   TimePoint probe_time_;                   // Of the last one that request_probe would have sent.
   std::array<TimePoint, 2> answered_probe_times_{};  // Of any size, and padded.
   std::array<Tag, 2> probe_tags_{};                  // Of the last probe over UDP, and over TCP.

@@ -63,6 +63,7 @@ class alignas(kCacheLineBytes) Connection : private MessageReceiver::Sink,
   bool is_key_exhausted() const {
     return next_packet_number_ + received_packets_.get_end() >= PacketKey::kPacketCountMax / 2;
   }
+  bool waits_for_slack() const { return waits_for_slack_; }
   bool is_ack_due() const { return is_ack_due_; }
   bool has_unacknowledged_input() const { return has_unacknowledged_input_; }
   bool has_missing_packets() const { return !received_packets_.get_ranges().empty(); }

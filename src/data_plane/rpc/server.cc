@@ -36,8 +36,8 @@ MessageId ServerConnection::send_reply(HeadParts head, const Buffer& data,
   if (is_closed_) return {};
   Duration slack = options.get_slack();
   // The replies to requests that shared a packet mostly follow each other closely.
-  if (options.urgency == Urgency::kPrompt && --unanswered_prompt_count_ > 0 && is_path_long_)
-    slack = kLongRoundTrip / kSharingDelayDivisor;
+  if (options.urgency == Urgency::kPrompt && --unanswered_prompt_count_ > 0 && path_flags_ != 0)
+    slack = kLongRoundTrip / ((path_flags_ & kFlagLongQueue) != 0 ? 1 : kSharingDelayDivisor);
   const MessageId id = send_message(head, data, options, slack);
   update_held_bytes();
   return id;
@@ -72,7 +72,7 @@ void ServerConnection::on_arrival(const Arrival& arrival) {
   if (arrival.is_newest) {
     receive_time_ = get_time();
     client_timestamp_us_ = header.timestamp_us;
-    is_path_long_ = (header.flags & kFlagLongPath) != 0;
+    path_flags_ = header.flags & (kFlagLongPath | kFlagLongQueue);
     sender_.set_window_bytes(header.window_kib * 1024U);
     packet_bytes_ = std::clamp<std::size_t>(header.path_packet_bytes, kBasePacketBytes,
                                             io::PacketPort::kPacketBytesMax);

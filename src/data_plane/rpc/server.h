@@ -67,7 +67,7 @@ class ServerConnection final : public Connection {
   bool is_authenticated_ = false;
   bool is_closed_ = false;
   bool has_large_loss_ = false;  // See kFlagLargeLoss.
-  bool is_path_long_ = false;    // See kFlagLongPath.
+  std::uint8_t path_flags_ = 0;  // kFlagLongPath and kFlagLongQueue.
   std::uint32_t unanswered_prompt_count_ = 0;
   std::uint32_t period_number_ = 0;  // Server::period_number_ at the last request.
 

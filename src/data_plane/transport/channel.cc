@@ -165,6 +165,8 @@ Duration Channel::get_base_round_trip() const {
   return is_open_ ? connection_->rpc.get_window().get_base_round_trip() : Duration{};
 }
 
+bool Channel::needs_new_packet() const { return !is_open_ || connection_->rpc.needs_new_packet(); }
+
 Duration Channel::get_media_time() const {
   return connection_ == nullptr ? Duration{} : connection_->get_media_time();
 }

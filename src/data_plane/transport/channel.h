@@ -67,6 +67,8 @@ class Channel : public ListNode<Channel> {
   Duration get_base_round_trip() const;
   // Returns how long recent packets have waited, mostly in the receive queue of a busy shard.
   Duration get_queue_delay() const { return get_round_trip() - get_base_round_trip(); }
+  // See rpc::ClientConnection::needs_new_packet.
+  bool needs_new_packet() const;
   // Returns the silence after which a prompt request makes the member late.
   Duration get_timeout() const;
   // Returns how long the device takes for a conforming read, or zero without a recent sample.

@@ -103,7 +103,7 @@ class RpcProgram final : private io::SocketObserver {
     }
     PacketHeader header = peer_.make_header(input_.PickValueInArray(
         {PacketType::kData, PacketType::kData, PacketType::kProbe, PacketType::kProbeAnswer}));
-    header.flags = input_.take_below(2 * kFlagLongPath);
+    header.flags = input_.take_below(2 * kFlagLongQueue);
     header.number += input_.take_below(3);
     header.tracked_from -= input_.take_below(8);
     header.received_below = received_end_ - input_.take_below(8);

@@ -199,5 +199,62 @@ TEST_F(SlowMachineTest, ClientLeavesNoMemberAfterItsLinkHasStalledFor8Seconds) {
   EXPECT_EQ(outcome.statistics.pending_request_count, 0);
 }
 
+// The traffic of other machines keeps a queue of 0 to 20 ms in each direction of each node's link.
+class CongestedNetworkTest : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kReservationIops = 8000;
+
+  CongestedNetworkTest() {
+    cluster_.network.set_options({.latency = {1500us, 1520us, 0}, .buffer_bytes = 4 << 20});
+    volume_.emplace(cluster_, VolumeId{1}, qos::Settings{.reservation_iops = kReservationIops}, 1ms,
+                    LoadedVolumeOptions{.volume = {.bounds_latency = true},
+                                        .working_set_bytes = 24 * kChunkBytes,
+                                        .host = kSlowClientHost});
+    cluster_.loop.run_for(2s);
+    cluster_.network.set_packet_filter([this](simulation::Packet& /*packet*/) {
+      ++packet_count_;
+      return true;
+    });
+  }
+
+  // Returns the completed requests of the last two of three seconds.
+  std::size_t run_load(double rate_iops) {
+    volume_->set_load({.rate_iops = rate_iops, .read_share = 0.7});
+    std::array<Duration, 3> delays{};
+    for (int step = 0; step < 30'000; ++step) {
+      if (step == 10'000) {
+        volume_->take_result();
+        packet_count_ = 0;
+      }
+      for (std::uint32_t index = 0; index < delays.size(); ++index) {
+        const bool is_rising = step / (500 + 70 * index) % 2 == 0;
+        delays[index] = std::clamp<Duration>(delays[index] + (is_rising ? 40us : -20us), {}, 20ms);
+        cluster_.network.set_host_link(HostId{index}, {.delay = delays[index]});
+      }
+      cluster_.loop.run_for(100us);
+    }
+    const auto [read_latencies, write_latencies] = volume_->take_result();
+    return read_latencies.size() + write_latencies.size();
+  }
+
+  TestCluster cluster_{std::uint64_t{256} << 20, 16 << 20, media::kNvmeProfile};
+  std::optional<LoadedVolume> volume_;
+  std::size_t packet_count_ = 0;
+};
+
+TEST_F(CongestedNetworkTest, VolumeGetsItsReservationWithoutRefusals) {
+  constexpr double kRateIops = 0.8 * kReservationIops;
+  EXPECT_GE(run_load(kRateIops), 0.97 * 2 * kRateIops);
+  EXPECT_EQ(volume_->get_volume().get_statistics().busy_count, 0);
+  EXPECT_EQ(volume_->get_volume().get_statistics().failover_count, 0);
+}
+
+// Each connection has 250 messages a second, as in a fleet at its peak.
+TEST_F(CongestedNetworkTest, RequestsAndEpochChecksSharePackets) {
+  const std::size_t request_count = run_load(375);
+  EXPECT_GE(request_count, 700);
+  EXPECT_LE(packet_count_, 1.15 * request_count);
+}
+
 }  // namespace
 }  // namespace keel::data_plane_test
