@@ -7,8 +7,8 @@
 namespace keel::nbd {
 namespace {
 
-// Room for about 2,000 descriptors, which the selected contexts share equally. A client asks again
-// for the rest of its range.
+// Room for about 2,000 descriptors, or 1,000 extended ones, which the selected contexts share
+// equally. A client asks again for the rest of its range.
 constexpr std::size_t kBlockStatusPayloadBytes = 16 << 10;
 
 // The source of the writes that fill a range with allocated zeros. It is never modified.
@@ -27,6 +27,7 @@ std::optional<std::uint16_t> get_allowed_flags(CommandType type, const Extension
     case CommandType::kBlockStatus:
       return kCommandFua | kCommandRequestOne;
     case CommandType::kWrite:
+      return kCommandFua | (extensions.has_extended_headers ? kCommandPayloadLength : 0);
     case CommandType::kDisconnect:
     case CommandType::kFlush:
     case CommandType::kTrim:
@@ -36,7 +37,8 @@ std::optional<std::uint16_t> get_allowed_flags(CommandType type, const Extension
   return std::nullopt;
 }
 
-std::optional<CommandError> validate_range(const RequestHeader& header, std::uint64_t size_bytes) {
+std::optional<CommandError> validate_range(const ExtendedRequestHeader& header,
+                                           std::uint64_t size_bytes) {
   const CommandType type = header.get_type();
   if (type == CommandType::kFlush) {
     if (header.offset_bytes == 0 && header.length_bytes == 0) return std::nullopt;
@@ -69,7 +71,7 @@ CommandError translate_error(StatusCode code) {
   }
 }
 
-Operation get_operation(const RequestHeader& header) {
+Operation get_operation(const ExtendedRequestHeader& header) {
   switch (header.get_type()) {
     case CommandType::kWrite:
       return Operation::kWrite;
@@ -84,7 +86,7 @@ Operation get_operation(const RequestHeader& header) {
   }
 }
 
-bool is_zero_fill(const RequestHeader& header) {
+bool is_zero_fill(const ExtendedRequestHeader& header) {
   return header.get_type() == CommandType::kWriteZeroes && (header.flags & kCommandNoHole) != 0;
 }
 
@@ -95,7 +97,25 @@ std::uint32_t get_extent_state(const VolumeExtent& extent, std::uint32_t context
 
 }  // namespace
 
-std::optional<CommandError> validate_request(const RequestHeader& header,
+std::optional<ExtendedRequestHeader> take_request_header(Bytes& bytes,
+                                                         const Extensions& extensions) {
+  if (extensions.has_extended_headers) return take_object<ExtendedRequestHeader>(bytes);
+  const auto header = take_object<RequestHeader>(bytes);
+  if (!header) return std::nullopt;
+  return ExtendedRequestHeader{.magic = header->magic == kRequestMagic ? kExtendedRequestMagic : 0,
+                               .flags = header->flags,
+                               .type = header->type,
+                               .cookie = header->cookie,
+                               .offset_bytes = header->offset_bytes,
+                               .length_bytes = header->length_bytes.value()};
+}
+
+bool has_payload(const ExtendedRequestHeader& header, const Extensions& extensions) {
+  return header.get_type() == CommandType::kWrite ||
+         (extensions.has_extended_headers && (header.flags & kCommandPayloadLength) != 0);
+}
+
+std::optional<CommandError> validate_request(const ExtendedRequestHeader& header,
                                              const Extensions& extensions,
                                              const exports::Volume& volume) {
   const auto allowed_flags = get_allowed_flags(header.get_type(), extensions);
@@ -120,12 +140,12 @@ std::optional<CommandError> validate_request(const RequestHeader& header,
   return std::nullopt;
 }
 
-bool changes_data(const RequestHeader& header) {
+bool changes_data(const ExtendedRequestHeader& header) {
   const Operation operation = get_operation(header);
   return operation == Operation::kWrite || operation == Operation::kTrim;
 }
 
-std::size_t get_payload_bytes(const RequestHeader& header) {
+std::size_t get_payload_bytes(const ExtendedRequestHeader& header) {
   switch (header.get_type()) {
     case CommandType::kRead:
     case CommandType::kWrite:
@@ -137,7 +157,7 @@ std::size_t get_payload_bytes(const RequestHeader& header) {
   }
 }
 
-Command::Command(const RequestHeader& header, exports::Payload payload,
+Command::Command(const ExtendedRequestHeader& header, exports::Payload payload,
                  const Extensions& extensions, CommandObserver& observer)
     : header_(header),
       payload_(std::move(payload)),
@@ -235,7 +255,9 @@ bool Command::is_reply_header_sent() const {
 }
 
 void Command::encode_success() {
-  if (header_.get_type() != CommandType::kRead) {
+  if (header_.get_type() != CommandType::kRead && extensions_.has_extended_headers) {
+    encode_chunk(kChunkNone, {}, {}, 0, /*is_last=*/true);
+  } else if (header_.get_type() != CommandType::kRead) {
     encode_simple_reply(0, {});
   } else if (is_reply_header_sent()) {
     reply_body_ = get_piece_data();
@@ -266,21 +288,46 @@ void Command::append_block_status_chunk(bool is_last) {
     std::memcpy(&payload[reply_body_.size()], &object, sizeof(object));
     reply_body_ = payload.first(reply_body_.size() + sizeof(object));
   };
+  const bool is_extended = extensions_.has_extended_headers;
   const BigEndian32 context_id = base_snapshot_id;
+  const std::size_t prefix_bytes = sizeof(context_id) + (is_extended ? sizeof(BigEndian32) : 0);
+  const std::size_t descriptor_bytes =
+      is_extended ? sizeof(ExtendedBlockDescriptor) : sizeof(BlockDescriptor);
   const std::size_t descriptor_bytes_max =
-      payload.size() / extensions_.context_ids.size() - sizeof(ChunkHeader) - sizeof(context_id);
-  const std::size_t count_max = (header_.flags & kCommandRequestOne) != 0
-                                    ? 1
-                                    : descriptor_bytes_max / sizeof(BlockDescriptor);
+      payload.size() / extensions_.context_ids.size() - sizeof(ExtendedChunkHeader) - prefix_bytes;
+  const std::size_t count_max =
+      (header_.flags & kCommandRequestOne) != 0 ? 1 : descriptor_bytes_max / descriptor_bytes;
   const std::size_t count = std::min(extents.size(), count_max);
-  append_object(ChunkHeader{.flags = is_last ? kChunkDone : std::uint16_t{0},
-                            .type = kChunkBlockStatus,
-                            .cookie = header_.cookie,
-                            .length_bytes = sizeof(context_id) + count * sizeof(BlockDescriptor)});
+  const std::size_t header_bytes =
+      write_chunk_header(payload.subspan(reply_body_.size()),
+                         is_extended ? kChunkExtendedBlockStatus : kChunkBlockStatus,
+                         prefix_bytes + count * descriptor_bytes, is_last);
+  reply_body_ = payload.first(reply_body_.size() + header_bytes);
   append_object(context_id);
+  if (is_extended) append_object(BigEndian32{static_cast<std::uint32_t>(count)});
   for (const VolumeExtent& extent : std::span{extents}.first(count)) {
-    append_object(BlockDescriptor{extent.length_bytes, get_extent_state(extent, context_id)});
+    const std::uint32_t state = get_extent_state(extent, context_id);
+    if (is_extended) {
+      append_object(ExtendedBlockDescriptor{extent.length_bytes, state});
+    } else {
+      append_object(BlockDescriptor{extent.length_bytes, state});
+    }
   }
+}
+
+std::size_t Command::write_chunk_header(MutableBytes output, std::uint16_t type,
+                                        std::size_t length_bytes, bool is_last) const {
+  const auto write_header = [&](auto header) {
+    header.flags = is_last ? kChunkDone : std::uint16_t{0};
+    header.type = type;
+    header.cookie = header_.cookie;
+    header.length_bytes = length_bytes;
+    std::memcpy(output.data(), &header, sizeof(header));
+    return sizeof(header);
+  };
+  return extensions_.has_extended_headers
+             ? write_header(ExtendedChunkHeader{.offset_bytes = header_.offset_bytes})
+             : write_header(ChunkHeader{});
 }
 
 void Command::encode_simple_reply(std::uint32_t error, Bytes body) {
@@ -293,13 +340,10 @@ void Command::encode_simple_reply(std::uint32_t error, Bytes body) {
 // `body_bytes` exceeds the size of `body` if further pieces continue the chunk.
 void Command::encode_chunk(std::uint16_t type, Bytes prefix, Bytes body, std::size_t body_bytes,
                            bool is_last) {
-  const ChunkHeader chunk{.flags = is_last ? kChunkDone : std::uint16_t{0},
-                          .type = type,
-                          .cookie = header_.cookie,
-                          .length_bytes = prefix.size() + body_bytes};
-  std::memcpy(reply_header_storage_.data(), &chunk, sizeof(chunk));
-  std::memcpy(&reply_header_storage_[sizeof(chunk)], prefix.data(), prefix.size());
-  reply_header_ = Bytes{reply_header_storage_}.first(sizeof(chunk) + prefix.size());
+  const std::size_t header_bytes =
+      write_chunk_header(reply_header_storage_, type, prefix.size() + body_bytes, is_last);
+  std::ranges::copy(prefix, reply_header_storage_.begin() + header_bytes);
+  reply_header_ = Bytes{reply_header_storage_}.first(header_bytes + prefix.size());
   reply_body_ = body;
 }
 

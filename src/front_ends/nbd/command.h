@@ -18,16 +18,24 @@ struct CommandError {
   std::string_view message;  // Has static storage duration.
 };
 
+// Removes a request's header from the front of `bytes`. A compact one is returned in the extended
+// form, whose magic is valid exactly if the original's was.
+std::optional<ExtendedRequestHeader> take_request_header(Bytes& bytes,
+                                                         const Extensions& extensions);
+
+// Whether header.length_bytes bytes follow `header` in the stream.
+bool has_payload(const ExtendedRequestHeader& header, const Extensions& extensions);
+
 // Returns the error that the protocol prescribes for `header`, if any.
-std::optional<CommandError> validate_request(const RequestHeader& header,
+std::optional<CommandError> validate_request(const ExtendedRequestHeader& header,
                                              const Extensions& extensions,
                                              const exports::Volume& volume);
 
 // Whether `header` is that of a write, a trim or a zeroing.
-bool changes_data(const RequestHeader& header);
+bool changes_data(const ExtendedRequestHeader& header);
 
 // Returns the size of the Payload that a valid request needs.
-std::size_t get_payload_bytes(const RequestHeader& header);
+std::size_t get_payload_bytes(const ExtendedRequestHeader& header);
 
 class Command;
 
@@ -46,8 +54,8 @@ class Command : public exports::Command {
  public:
   // `extensions` and `observer` must outlive the command. A read or write whose `payload` is too
   // small is split: it transfers one piece at a time.
-  Command(const RequestHeader& header, exports::Payload payload, const Extensions& extensions,
-          CommandObserver& observer);
+  Command(const ExtendedRequestHeader& header, exports::Payload payload,
+          const Extensions& extensions, CommandObserver& observer);
 
   // False if the command succeeds without any work, and needs no submission.
   bool needs_submission() const;
@@ -85,11 +93,14 @@ class Command : public exports::Command {
   void encode_success();
   bool advance_block_status();
   void append_block_status_chunk(bool is_last);
+  // Returns the header's size.
+  std::size_t write_chunk_header(MutableBytes output, std::uint16_t type, std::size_t length_bytes,
+                                 bool is_last) const;
   void encode_simple_reply(std::uint32_t error, Bytes body);
   void encode_chunk(std::uint16_t type, Bytes prefix, Bytes body, std::size_t body_bytes,
                     bool is_last);
 
-  RequestHeader header_;
+  ExtendedRequestHeader header_;
   exports::Payload payload_;
   const Extensions& extensions_;
   CommandObserver& observer_;
@@ -97,7 +108,7 @@ class Command : public exports::Command {
   std::optional<CommandError> piece_error_;
   std::uint32_t context_index_ = 0;  // In extensions_.context_ids.
 
-  std::array<std::byte, sizeof(ChunkHeader) + sizeof(BigEndian64)> reply_header_storage_;
+  std::array<std::byte, sizeof(ExtendedChunkHeader) + sizeof(BigEndian64)> reply_header_storage_;
   Bytes reply_header_;
   Bytes reply_body_;
 };

@@ -196,13 +196,13 @@ Connection::InputState Connection::parse_handshake() {
 Connection::InputState Connection::parse_request() {
   if (split_command_ != nullptr) return InputState::kBlocked;
   Bytes remainder = input_;
-  const auto header = take_object<RequestHeader>(remainder);
+  const Extensions& extensions = negotiation_.get_extensions();
+  const auto header = take_request_header(remainder, extensions);
   if (!header) return InputState::kIncomplete;
   // After a wrong magic number the stream has no known message boundary, so no reply is possible.
-  if (header->magic != kRequestMagic || header->get_type() == CommandType::kDisconnect) {
+  if (header->magic != kExtendedRequestMagic || header->get_type() == CommandType::kDisconnect) {
     return InputState::kEnded;
   }
-  const Extensions& extensions = negotiation_.get_extensions();
   const auto error = validate_request(*header, extensions, context_.volume);
   if (!error && changes_data(*header)) {
     TimerQueue& timers = context_.server.get_timers();
@@ -229,11 +229,11 @@ Connection::InputState Connection::parse_request() {
   Command& command = context_.commands.create(
       *header, context_.server.get_payloads().allocate(payload_bytes), extensions, observer);
   if (!command.is_last_piece()) split_command_ = &command;
-  if (header->get_type() != CommandType::kWrite) {
+  if (!has_payload(*header, extensions)) {
     start_command(command, error);
     return InputState::kRunnable;
   }
-  incoming_write_ = {&command, command.length_bytes, error};
+  incoming_write_ = {&command, error ? header->length_bytes.value() : command.length_bytes, error};
   return parse_write_payload();
 }
 

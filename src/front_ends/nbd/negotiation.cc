@@ -143,7 +143,8 @@ void Negotiation::handle_option(Bytes data) {
     case Option::kGo:
       return handle_info(data);
     case Option::kStructuredReply:
-      return handle_structured_reply(data);
+    case Option::kExtendedHeaders:
+      return handle_reply_format(data);
     case Option::kListMetaContext:
     case Option::kSetMetaContext:
       return handle_meta_context(data);
@@ -190,9 +191,12 @@ void Negotiation::handle_info(Bytes data) {
   if (option_ == Option::kGo) state_ = State::kSucceeded;
 }
 
-void Negotiation::handle_structured_reply(Bytes data) {
+void Negotiation::handle_reply_format(Bytes data) {
   if (!data.empty()) return send_error(OptionReply::kErrorInvalid, kUnexpectedData);
+  if (option_ == Option::kStructuredReply && extensions_.has_extended_headers)
+    return send_error(OptionReply::kErrorExtendedHeaders, "extended headers are already in use");
   extensions_.has_structured_replies = true;
+  extensions_.has_extended_headers = option_ == Option::kExtendedHeaders;
   send_reply(OptionReply::kAck);
 }
 

@@ -46,7 +46,7 @@ class Negotiation {
   void handle_export_name(Bytes data);
   void handle_list(Bytes data);
   void handle_info(Bytes data);
-  void handle_structured_reply(Bytes data);
+  void handle_reply_format(Bytes data);
   void handle_meta_context(Bytes data);
 
   bool is_export_name(std::string_view name) const {

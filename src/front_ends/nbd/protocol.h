@@ -10,7 +10,8 @@
 
 #include "common/base/bytes.h"
 
-// The messages of https://github.com/NetworkBlockDevice/nbd/blob/master/doc/proto.md.
+// The messages of https://github.com/NetworkBlockDevice/nbd/blob/master/doc/proto.md, with the
+// extended headers of that repository's branch extension-ext-header.
 
 namespace keel::nbd {
 
@@ -50,6 +51,7 @@ enum class Option : std::uint32_t {
   kStructuredReply = 8,
   kListMetaContext = 9,
   kSetMetaContext = 10,
+  kExtendedHeaders = 11,
   // Not in the NBD specification. The agent's gateway sends it to mark a TCP client's connection.
   kRelayed = 0x4b45454c,
 };
@@ -63,6 +65,7 @@ enum class OptionReply : std::uint32_t {
   kErrorInvalid = (1U << 31) + 3,
   kErrorUnknown = (1U << 31) + 6,
   kErrorTooBig = (1U << 31) + 9,
+  kErrorExtendedHeaders = (1U << 31) + 10,
 };
 
 inline constexpr std::uint16_t kInfoExport = 0;
@@ -121,8 +124,10 @@ struct BlockSizes {
 // Transmission phase.
 
 inline constexpr std::uint32_t kRequestMagic = 0x25609513;
+inline constexpr std::uint32_t kExtendedRequestMagic = 0x21e41c71;
 inline constexpr std::uint32_t kSimpleReplyMagic = 0x67446698;
 inline constexpr std::uint32_t kStructuredReplyMagic = 0x668e33ef;
+inline constexpr std::uint32_t kExtendedReplyMagic = 0x6e8a278c;
 
 enum class CommandType : std::uint16_t {
   kRead = 0,
@@ -140,6 +145,7 @@ inline constexpr std::uint16_t kCommandNoHole = 1U << 1;
 inline constexpr std::uint16_t kCommandDontFragment = 1U << 2;
 inline constexpr std::uint16_t kCommandRequestOne = 1U << 3;
 inline constexpr std::uint16_t kCommandFastZero = 1U << 4;
+inline constexpr std::uint16_t kCommandPayloadLength = 1U << 5;
 
 enum class ErrorValue : std::uint32_t {
   kPermission = 1,
@@ -151,24 +157,29 @@ enum class ErrorValue : std::uint32_t {
 };
 
 inline constexpr std::uint16_t kChunkDone = 1U << 0;
+inline constexpr std::uint16_t kChunkNone = 0;
 inline constexpr std::uint16_t kChunkOffsetData = 1;
 inline constexpr std::uint16_t kChunkBlockStatus = 5;
+inline constexpr std::uint16_t kChunkExtendedBlockStatus = 6;
 inline constexpr std::uint16_t kChunkError = (1U << 15) + 1;
 
 inline constexpr std::uint32_t kStateHole = 1U << 0;
 inline constexpr std::uint32_t kStateZero = 1U << 1;
 inline constexpr std::uint32_t kStateDirty = 1U << 0;  // In a dirty bitmap.
 
-struct RequestHeader {
-  BigEndian32 magic = kRequestMagic;
+template <std::uint32_t kMagic, typename Length>
+struct BasicRequestHeader {
+  BigEndian32 magic = kMagic;
   BigEndian16 flags = 0;
   BigEndian16 type = 0;
   BigEndian64 cookie = 0;
   BigEndian64 offset_bytes = 0;
-  BigEndian32 length_bytes = 0;
+  Length length_bytes = 0;
 
   CommandType get_type() const { return CommandType{type.value()}; }
 };
+using RequestHeader = BasicRequestHeader<kRequestMagic, BigEndian32>;
+using ExtendedRequestHeader = BasicRequestHeader<kExtendedRequestMagic, BigEndian64>;
 
 struct SimpleReply {
   BigEndian32 magic = kSimpleReplyMagic;
@@ -184,6 +195,15 @@ struct ChunkHeader {
   BigEndian32 length_bytes = 0;
 };
 
+struct ExtendedChunkHeader {
+  BigEndian32 magic = kExtendedReplyMagic;
+  BigEndian16 flags = kChunkDone;
+  BigEndian16 type = 0;
+  BigEndian64 cookie = 0;
+  BigEndian64 offset_bytes = 0;  // Of the request.
+  BigEndian64 length_bytes = 0;
+};
+
 struct ErrorChunkPrefix {
   BigEndian32 error = 0;
   BigEndian16 message_bytes = 0;
@@ -194,15 +214,23 @@ struct BlockDescriptor {
   BigEndian32 state = 0;
 };
 
+struct ExtendedBlockDescriptor {
+  BigEndian64 length_bytes = 0;
+  BigEndian64 state = 0;
+};
+
 static_assert(sizeof(Greeting) == 18 && sizeof(OptionHeader) == 16);
 static_assert(sizeof(OptionReplyHeader) == 20 && sizeof(ExportDescription) == 10);
 static_assert(sizeof(RequestHeader) == 28 && sizeof(SimpleReply) == 16);
 static_assert(sizeof(ChunkHeader) == 20 && sizeof(ErrorChunkPrefix) == 6);
+static_assert(sizeof(ExtendedRequestHeader) == 32 && sizeof(ExtendedChunkHeader) == 32);
 
 // What the handshake has established.
 struct Extensions {
   bool is_read_only = false;
   bool has_structured_replies = false;
+  // They imply structured replies. Without them, QEMU zeroes at most 32 MiB in one request.
+  bool has_extended_headers = false;
   boost::container::static_vector<std::uint32_t, kSelectedContextCountMax> context_ids;
 };
 

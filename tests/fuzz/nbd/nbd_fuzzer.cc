@@ -20,6 +20,7 @@ enum class Step : std::uint8_t {
   kRawBytes,
   kOption,
   kRequest,
+  kExtendedRequest,
   kLimitSocket,
   kCloseSocket,
   kReconnect,
@@ -52,9 +53,11 @@ class Program {
 
   Channel& connect_client() {
     Channel& channel = disk_.clients.connect();
-    const std::uint32_t mode = take_below(4);
+    const std::uint32_t mode = take_below(5);
     if (mode == 1) write_client_flags(channel);
-    if (mode > 1) write_handshake(channel, /*has_extensions=*/mode == 3);
+    if (mode > 1)
+      write_handshake(channel, /*has_extensions=*/mode > 2,
+                      mode == 4 ? Option::kExtendedHeaders : Option::kStructuredReply);
     return channel;
   }
 
@@ -69,7 +72,9 @@ class Program {
         return write_option(*channel, option, input_.ConsumeRandomLengthString());
       }
       case Step::kRequest:
-        return write_request(*channel);
+        return write_request<RequestHeader>(*channel);
+      case Step::kExtendedRequest:
+        return write_request<ExtendedRequestHeader>(*channel);
       case Step::kLimitSocket:
         channel->receive_bytes_max = 1 + take_below(1 << 17);
         channel->output_bytes_max = channel->output.size() + take_below(1 << 17);
@@ -94,11 +99,12 @@ class Program {
     }
   }
 
+  template <typename Header>
   void write_request(Channel& channel) {
-    const RequestHeader header{.flags = take_below(64),
-                               .type = take_below(9),
-                               .offset_bytes = take_below(kVolumeBytes + 2),
-                               .length_bytes = take_below(kVolumeBytes + 2)};
+    const Header header{.flags = take_below(64),
+                        .type = take_below(9),
+                        .offset_bytes = take_below(kVolumeBytes + 2),
+                        .length_bytes = take_below(kVolumeBytes + 2)};
     channel.write_object(header);
     if (header.get_type() == CommandType::kWrite) {
       channel.input.resize(channel.input.size() + header.length_bytes);

@@ -36,14 +36,17 @@ inline void write_client_flags(Channel& channel) {
   channel.write_object(BigEndian32{kHandshakeFixedNewstyle | kHandshakeNoZeroes});
 }
 
-// Writes a whole handshake. With `has_extensions` it selects structured replies and block status.
-inline void write_handshake(Channel& channel, bool has_extensions) {
+// Writes a whole handshake. With `has_extensions` it selects `reply_format` and block status.
+inline void write_handshake(Channel& channel, bool has_extensions,
+                            Option reply_format = Option::kStructuredReply) {
   using namespace std::string_view_literals;
   write_client_flags(channel);
   if (has_extensions) {
-    write_option(channel, Option::kStructuredReply);
+    write_option(channel, reply_format);
     write_option(channel, Option::kSetMetaContext, "\0\0\0\0\0\0\0\1\0\0\0\17base:allocation"sv);
   }
+  if (reply_format == Option::kExtendedHeaders)
+    return write_option(channel, Option::kGo, "\0\0\0\0\0\0"sv);
   write_option(channel, Option::kExportName);
 }
 

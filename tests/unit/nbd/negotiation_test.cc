@@ -51,6 +51,13 @@ TEST_F(NegotiationTest, RefusedOptionsLeaveTheHandshakeUsable) {
               ElementsAre(kInfo, kInfo, kInfo, kAck));
 }
 
+TEST_F(NegotiationTest, ExtendedHeadersReplaceStructuredRepliesForGood) {
+  EXPECT_THAT(exchange_option(Option::kExtendedHeaders, "data"), ElementsAre(kErrorInvalid));
+  EXPECT_THAT(exchange_option(Option::kStructuredReply), ElementsAre(kAck));
+  EXPECT_THAT(exchange_option(Option::kExtendedHeaders), ElementsAre(kAck));
+  EXPECT_THAT(exchange_option(Option::kStructuredReply), ElementsAre(kErrorExtendedHeaders));
+}
+
 TEST_F(NegotiationTest, WildcardsListTheAllocationContextButDoNotSelectIt) {
   constexpr auto kNoQuery = "\0\0\0\0\0\0\0\0"sv;
   constexpr auto kNamespaceQuery = "\0\0\0\0\0\0\0\1\0\0\0\5base:"sv;
