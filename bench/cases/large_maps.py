@@ -4,42 +4,37 @@ docs/reference/bench.md says what that does and does not model.
 """
 
 import argparse
-import contextlib
-import dataclasses
 import json
 import os
-import re
 import subprocess
-import threading
-import time
 import tomllib
-import urllib.request
-from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import harness
+from cases.node_samples import Sample, compute_rates
 from harness import CpuPlan, Json
 
 VOLUME_SET_OPTION = "--volume-set=aged"
 WARM_UP_SECONDS_PER_TIB = 2
-SAMPLE_INTERVAL_SECONDS = 0.5
+# The aggressors send nine of ten requests. With a quarter of the data, their maps would fit the
+# caches. See journal/aged-cluster.md.
+DATA_WEIGHTS = {"victim": 1, "aggressor": 12}
 
 
-@dataclasses.dataclass(frozen=True)
-class Sample:
-    boot_seconds: float
-    read_count: float
-    miss_count: float
-    used_bytes: float
+def select_aged_binary(parser: argparse.ArgumentParser, arguments: argparse.Namespace) -> None:
+    arguments.keel = arguments.keel.with_name("keel_aged")
+    if arguments.data_gib < 1 or not arguments.keel.is_file():
+        parser.error(f"--data-gib must be positive, and needs {arguments.keel}")
 
 
-def enlarge_scenario(path: Path, data_gib: int) -> Json:
-    """Returns the scenario with `data_gib` divided equally among its non-sequential groups."""
-    scenario = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+def enlarge_scenario(scenario: Json, data_gib: int) -> Json:
+    """Divides `data_gib` among the non-sequential groups of `scenario`, and returns it."""
     groups = [group for group in scenario["group"] if not group.get("sequential")]
-    for group in groups:
+    weights = [DATA_WEIGHTS[group.get("role", "victim")] for group in groups]
+    for group, weight in zip(groups, weights):
         stripe_count = group["stripes"]
-        stripe_mib = data_gib * 1024 // len(groups) // group.get("count", 1) // stripe_count
+        group_mib = data_gib * 1024 * weight // sum(weights)
+        stripe_mib = group_mib // group.get("count", 1) // stripe_count
         group |= {"aged": True, "size": f"{stripe_mib * stripe_count}MiB"}
         group.pop("size_max", None)
         if "large_request_size" not in group:  # Only the prefill writes it, once to each stripe.
@@ -77,55 +72,7 @@ def age_stores(arguments: argparse.Namespace, directory: Path, cpu_plan: CpuPlan
                             "--directory", directory], stdout=subprocess.DEVNULL, check=True)
 
 
-def fetch_sample(url: str) -> Sample | None:
-    """Returns the counters of a node with one shard, or None while it does not serve."""
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    try:
-        with opener.open(url, timeout=SAMPLE_INTERVAL_SECONDS) as response:
-            values = dict(re.findall(r"(?m)^keel_shard_(\w+)\{.*\} (\S+)$",
-                                     response.read().decode()))
-    except OSError:
-        return None
-    if "map_misses_total" not in values:
-        return None
-    return Sample(time.clock_gettime(time.CLOCK_BOOTTIME) - float(values["report_age_seconds"]),
-                  float(values["reads_total"]), float(values["map_misses_total"]),
-                  float(values["used_bytes"]))
-
-
-@contextlib.contextmanager
-def sample_nodes(directory: Path, cpus: Sequence[int]) -> Iterator[list[list[Sample]]]:
-    """Yields each node's samples, to which a thread on `cpus` appends until the context ends."""
-    urls = [f"http://{tomllib.loads(path.read_text())['metrics_listen']}/metrics"
-            for path in directory.glob("node-*/config.toml")]
-    node_samples: list[list[Sample]] = [[] for _ in urls]
-    stop_event = threading.Event()
-
-    def collect_samples() -> None:
-        os.sched_setaffinity(0, cpus)
-        while not stop_event.wait(SAMPLE_INTERVAL_SECONDS):
-            for url, samples in zip(urls, node_samples):
-                if sample := fetch_sample(url):
-                    samples.append(sample)
-
-    thread = threading.Thread(target=collect_samples)
-    thread.start()
-    try:
-        yield node_samples
-    finally:
-        stop_event.set()
-        thread.join()
-
-
 def summarize_misses(phase: Json, node_samples: list[list[Sample]]) -> Json:
-    """Counts the intervals between two samples that lie within the phase, and have no restart."""
-    start_seconds = phase["start_boot_seconds"]
-    end_seconds = start_seconds + phase["duration_seconds"]
-    intervals = [(first, last) for samples in node_samples
-                 for first, last in zip(samples, samples[1:])
-                 if start_seconds <= first.boot_seconds and last.boot_seconds <= end_seconds
-                 and first.read_count <= last.read_count]
-    read_count = sum(last.read_count - first.read_count for first, last in intervals)
-    miss_count = sum(last.miss_count - first.miss_count for first, last in intervals)
-    return {"misses_per_read": round(miss_count / read_count, 3) if read_count else None,
-            "sampled_misses": round(miss_count), "sampled_reads": round(read_count)}
+    read_rate, miss_rate = (sum(compute_rates(phase, node_samples, f"keel_shard_{name}_total"))
+                            for name in ("reads", "map_misses"))
+    return {"misses_per_read": round(miss_rate / read_rate, 3) if read_rate else None}
