@@ -59,15 +59,4 @@ class UdpBatch {
   std::array<Output, kSendMessageCountMax> outputs_{};
 };
 
-// Sends the batches of ports, in their order, perhaps later and on another thread.
-class UdpBatchSender {
- public:
-  virtual ~UdpBatchSender() = default;
-
-  // `batch` is empty afterwards, and may be another object.
-  virtual void send_batch(int descriptor, std::unique_ptr<UdpBatch>& batch) = 0;
-  // Returns once all batches have been sent, so that their descriptors may be closed.
-  virtual void finish_batches() = 0;
-};
-
 }  // namespace keel::reactor

@@ -30,10 +30,9 @@ void set_option(int descriptor, int level, int name, int value) {
 
 class UdpPort final : public io::PacketPort {
  public:
-  UdpPort(Epoll& epoll, FileDescriptor descriptor, bool is_server, UdpBatchSender* sender)
+  UdpPort(Epoll& epoll, FileDescriptor descriptor, bool is_server)
       : descriptor_(std::move(descriptor)),
         is_server_(is_server),
-        sender_(sender),
         watch_(epoll, descriptor_.get(), [this](std::uint32_t) { observer_->on_readable(); }) {
     for (std::size_t index = 0; index < kBatchPacketCount; ++index) {
       Input& input = inputs_[index];
@@ -45,10 +44,6 @@ class UdpPort final : public io::PacketPort {
                                        .msg_control = &input.control,
                                        .msg_controllen = sizeof input.control};
     }
-  }
-
-  ~UdpPort() override {
-    if (sender_ != nullptr) sender_->finish_batches();
   }
 
   void set_observer(io::SocketObserver& observer) override {
@@ -85,16 +80,14 @@ class UdpPort final : public io::PacketPort {
 
   MutableBytes start_packet(const Endpoint& destination, std::size_t bytes_max) override {
     KEEL_ASSERT(bytes_max <= kPacketBytesMax);
-    if (!batch_->has_space(bytes_max)) flush_packets();
-    return batch_->start_packet(destination, bytes_max);
+    if (!batch_.has_space(bytes_max)) flush_packets();
+    return batch_.start_packet(destination, bytes_max);
   }
 
-  void queue_packet(std::size_t byte_count) override { batch_->queue_packet(byte_count); }
+  void queue_packet(std::size_t byte_count) override { batch_.queue_packet(byte_count); }
 
   void flush_packets() override {
-    if (batch_->get_byte_count() == 0) return;
-    sender_ != nullptr ? sender_->send_batch(descriptor_.get(), batch_)
-                       : batch_->send(descriptor_.get());
+    if (batch_.get_byte_count() > 0) batch_.send(descriptor_.get());
   }
 
  private:
@@ -120,14 +113,13 @@ class UdpPort final : public io::PacketPort {
 
   FileDescriptor descriptor_;
   const bool is_server_;
-  UdpBatchSender* const sender_;
   io::SocketObserver* observer_ = nullptr;
   // Only the pages that traffic has needed are resident.
   const std::unique_ptr<std::byte[]> receive_buffers_ =
       std::make_unique_for_overwrite<std::byte[]>(kBatchPacketCount * kReceiveBufferBytes);
   std::vector<io::ReceivedPacket> packets_;
   std::size_t input_count_max_ = kBatchPacketCount;
-  std::unique_ptr<UdpBatch> batch_ = std::make_unique<UdpBatch>();
+  UdpBatch batch_;
   std::array<mmsghdr, kBatchPacketCount> input_headers_{};
   std::array<Input, kBatchPacketCount> inputs_{};
   Watch watch_;
@@ -136,7 +128,7 @@ class UdpPort final : public io::PacketPort {
 }  // namespace
 
 std::unique_ptr<io::PacketPort> open_udp_port(Epoll& epoll, const Endpoint& endpoint,
-                                              bool is_server, UdpBatchSender* sender) {
+                                              bool is_server) {
   const IpSocketAddress address = make_address(endpoint);
   FileDescriptor descriptor{
       socket(address.generic.sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
@@ -154,7 +146,7 @@ std::unique_ptr<io::PacketPort> open_udp_port(Epoll& epoll, const Endpoint& endp
   set_option(descriptor.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
   if (!endpoint.is_ipv4())
     set_option(descriptor.get(), IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE);
-  return std::make_unique<UdpPort>(epoll, std::move(descriptor), is_server, sender);
+  return std::make_unique<UdpPort>(epoll, std::move(descriptor), is_server);
 }
 
 }  // namespace keel::reactor

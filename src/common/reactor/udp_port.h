@@ -9,9 +9,8 @@
 namespace keel::reactor {
 
 // Returns a port on a kernel UDP socket that is bound to `endpoint`, or null if that fails. A
-// server's socket has many senders, so it uses Watch::poll_directly. Without a `sender`, which must
-// outlive it, the port sends by itself.
+// server's socket has many senders, so it uses Watch::poll_directly.
 std::unique_ptr<io::PacketPort> open_udp_port(Epoll& epoll, const Endpoint& endpoint,
-                                              bool is_server, UdpBatchSender* sender = nullptr);
+                                              bool is_server);
 
 }  // namespace keel::reactor

@@ -254,6 +254,10 @@ const ActivityHistory& HeldVolume::get_activity_history() const {
   return holder_->get_activity_history();
 }
 
+void HeldVolume::set_booked_helpers(std::span<const std::uint32_t> core_indexes) {
+  holder_->get_volume().set_booked_helpers(core_indexes);
+}
+
 void HeldVolume::limit_reservation(std::uint64_t reservation_iops_max) {
   holder_->get_volume().limit_reservation(reservation_iops_max);
 }

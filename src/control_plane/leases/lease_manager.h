@@ -75,6 +75,7 @@ class HeldVolume {
   // See client::AttachedVolume.
   Status submit(Request& request);
   void limit_reservation(std::uint64_t reservation_iops_max);
+  void set_booked_helpers(std::span<const std::uint32_t> core_indexes);
   client::VolumeState get_state() const;
   client::HolderStatistics get_statistics() const;
   const ActivityHistory& get_activity_history() const;

@@ -12,7 +12,10 @@ constexpr unsigned kHoldersPerPollMax = 128;
 
 class PollingEngine final : public Engine {
  public:
-  PollingEngine(io::Network& network, const EngineOptions& options) : context_(network, options) {}
+  PollingEngine(io::Network& network, const EngineOptions& options) : context_(network, options) {
+    if (options.core_group != nullptr)
+      options.core_group->add_core(options.core_index, context_, options.wake);
+  }
 
   std::unique_ptr<AttachedVolume> attach(const wire::Lease& lease, const VolumeOptions& options,
                                          VolumeObserver& observer) override {
@@ -32,6 +35,7 @@ class PollingEngine final : public Engine {
     if (const TimePoint deadline = context_.timers.get_next_deadline(); deadline < now)
       context_.stalls.record_stall(now - std::max(deadline, context_.core.get_time()), now);
     bool has_worked = context_.core.run_timers(now);
+    if (context_.core_group != nullptr) has_worked |= receive_from_cores(now);
     while (!context_.woken_pipelines.empty()) {
       RequestPipeline& pipeline = take_front(context_.woken_pipelines);
       context_.woken_pipelines.empty() ? pipeline.issue_or_schedule_slice()
@@ -39,17 +43,39 @@ class PollingEngine final : public Engine {
     }
     has_worked |= run_holders();
     schedule_issue_job();
-    return context_.core.run_jobs() || has_worked;
+    has_worked |= context_.core.run_jobs();
+    for (MailboxOwner& owner : context_.mailbox_owners) owner.send_batch();
+    busy_poll_time_ = has_worked ? now : kNever;
+    return has_worked;
   }
 
   TimePoint get_next_deadline() const override {
-    if (!context_.woken_pipelines.empty() || !context_.holders.runnable.empty()) {
+    if (!context_.woken_pipelines.empty() || !context_.holders.runnable.empty() ||
+        std::ranges::any_of(context_.mailbox_owners, &MailboxOwner::has_mailbox_work)) {
       return kImmediately;
     }
     return std::min(context_.core.get_next_deadline(), context_.scheduler.get_next_dispatch_time());
   }
 
  private:
+  bool receive_from_cores(TimePoint now) {
+    measure_load(now);
+    bool has_worked = context_.core_group->run_calls(context_.core_index);
+    for (MailboxOwner& owner : context_.mailbox_owners) has_worked |= owner.receive_batch();
+    return has_worked;
+  }
+
+  // A poll that had work lasts until the next one, because the driver does not block after it.
+  void measure_load(TimePoint now) {
+    busy_time_ += now - std::min(busy_poll_time_, now);
+    if (now < load_start_time_ + CoreGroup::kLoadInterval) return;
+    const std::chrono::duration<float> length = now - std::exchange(load_start_time_, now);
+    context_.core_group->publish_load(context_.core_index,
+                                      {.utilization = std::exchange(busy_time_, {}) / length,
+                                       .own_share = std::exchange(context_.own_cost, {}) / length},
+                                      now);
+  }
+
   void schedule_issue_job() {
     const TimePoint now = context_.core.get_time();
     // Conforming requests that wait for overdue reservations lend the job their priority.
@@ -71,7 +97,7 @@ class PollingEngine final : public Engine {
       if (slice == nullptr) slice = scheduler.dispatch(now);
       if (slice == nullptr) break;
       cost += slice->cost;
-      static_cast<RequestPipeline*>(slice)->issue_slice();
+      static_cast<SliceSource*>(slice)->issue_slice();
     }
     run_holders();
     schedule_issue_job();
@@ -90,9 +116,26 @@ class PollingEngine final : public Engine {
 
   EngineContext context_;
   qos::Job issue_job_{[this] { return issue_slices(); }};
+  TimePoint busy_poll_time_ = kNever;  // Of the last poll, if that had work.
+  TimePoint load_start_time_;
+  Duration busy_time_{};  // Since load_start_time_.
 };
 
 }  // namespace
+
+EngineContext::EngineContext(io::Network& network, const EngineOptions& options)
+    : buffer_pool(options.preallocated_bytes),
+      connection_pool(network, core, buffer_pool,
+                      {.random_seed = options.random_seed,
+                       .ping_timeout = options.ping_timeout,
+                       .skips_backoff = options.skips_backoff,
+                       .on_version_mismatch = options.on_version_mismatch,
+                       .edit_request = options.edit_request}),
+      holders{.connection_pool = connection_pool, .buffer_pool = buffer_pool},
+      core_group(options.core_group),
+      core_index(options.core_index) {}
+
+EngineContext::~EngineContext() = default;
 
 std::unique_ptr<Engine> create_engine(io::Network& network, const EngineOptions& options) {
   return std::make_unique<PollingEngine>(network, options);

@@ -17,6 +17,8 @@
 
 namespace keel::client {
 
+class CoreGroup;
+
 struct EngineOptions {
   std::uint64_t random_seed = 0;  // For backoff jitter.
   std::size_t preallocated_bytes = std::size_t{8} << 20;
@@ -31,6 +33,11 @@ struct EngineOptions {
   void (*on_version_mismatch)(const Endpoint& shard, const rpc::Offer& offer) = nullptr;
   // Sees each request to a shard before it is sent. `keel bench` counts and falsifies them with it.
   std::function<void(wire::FrameHeader&)> edit_request;
+  // With a group, which must outlive it, the engine and the group's others run stripes for each
+  // other. `wake` causes a poll of this engine. Any thread may call it.
+  CoreGroup* core_group = nullptr;
+  std::uint32_t core_index = 0;
+  std::function<void()> wake;
 };
 
 struct VolumeOptions {
@@ -61,6 +68,7 @@ struct HolderStatistics : VolumeStatistics {
   std::uint64_t hedged_read_count = 0;  // Late reads that were also sent to the other replica.
   std::uint64_t bypass_count = 0;  // How often a witness has taken the writes of a stalled replica.
   std::uint64_t overlap_comparison_count = 0;  // Of two pieces, in search of a conflict.
+  std::uint32_t helper_count = 0;  // Not a total: the other cores that run some of its stripes.
   bool is_report_delayed = false;  // Not a total: get_report() does not show a current bypass.
 };
 
@@ -92,6 +100,9 @@ class AttachedVolume {
 
   // On this core, only that much of the volume's reservation goes ahead of other volumes' work.
   virtual void limit_reservation(std::uint64_t reservation_iops_max) = 0;
+  // Runs the stripes on these other cores of the engine's CoreGroup, whatever their load and the
+  // volume's. Each stripe moves once it is available and not in recovery.
+  virtual void set_booked_helpers(std::span<const std::uint32_t> core_indexes) = 0;
 
   virtual VolumeState get_state() const = 0;
   // It rises once the grants of all stripes have a larger size.

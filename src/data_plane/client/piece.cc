@@ -4,7 +4,6 @@
 #include <cstring>
 
 #include "common/base/checksum.h"
-#include "data_plane/client/request_data.h"
 
 namespace keel::client {
 namespace {
@@ -13,45 +12,38 @@ constexpr unsigned kMergedWriteCountMax = 64;  // Bounds the comparisons for one
 
 }  // namespace
 
-Piece::Piece(PieceOwner& owner, PendingRequest& pending, replication::Holder& holder,
-             std::uint32_t stripe_index, std::uint64_t offset_bytes, std::uint64_t length_bytes)
+Piece::Piece(PieceOwner& owner, const PieceDescriptor& descriptor, replication::Holder& holder)
     : owner_(owner),
-      pending_(pending),
+      descriptor_(descriptor),
       holder_(holder),
-      stripe_index_(stripe_index),
-      offset_bytes_(offset_bytes),
-      end_bytes_(offset_bytes + length_bytes),
-      operation_(pending.request.operation),
+      offset_bytes_(descriptor.offset_bytes),
+      end_bytes_(descriptor.offset_bytes + descriptor.length_bytes),
+      operation_(descriptor.operation),
       is_mutation_(operation_ == Operation::kWrite || operation_ == Operation::kTrim),
-      is_read_modify_write_(is_mutation_ && length_bytes < kBlockBytes) {
+      is_read_modify_write_(is_mutation_ && descriptor.length_bytes < kBlockBytes),
+      is_request_uncounted_(descriptor.is_first_part) {
+  priority = descriptor.priority;
+  slack_us = descriptor.slack_us;
   Extent& extent = write.extent;
-  extent.first_block = owner.layout.count_stripe_blocks(stripe_index, offset_bytes / kBlockBytes);
+  const std::uint32_t stripe_index = descriptor.stripe_index;
+  extent.first_block = owner.layout.count_stripe_blocks(stripe_index, offset_bytes_ / kBlockBytes);
   extent.block_count =
       owner.layout.count_stripe_blocks(stripe_index, divide_rounding_up(end_bytes_, kBlockBytes)) -
       extent.first_block;
+  extent.sequence = descriptor.base_sequence;
   if (operation_ == Operation::kTrim) extent.kind = ExtentKind::kTrim;
   if (operation_ == Operation::kBlockStatus) kind = Kind::kList;
-  if (pending.base_snapshot != nullptr)
-    extent.sequence = pending.base_snapshot->sequences[stripe_index];
   if (is_mutation_ && !is_read_modify_write_) kind = Kind::kWrite;
-  if ((operation_ == Operation::kRead || operation_ == Operation::kWrite) &&
-      length_bytes == std::uint64_t{extent.block_count} * kBlockBytes) {
+  if (!descriptor.counts_against_caps) return;
+  if (has_data(operation_) &&
+      descriptor.length_bytes == std::uint64_t{extent.block_count} * kBlockBytes)
     cap_flags_ = wire::kFlagWholeBlocks;
-  }
-  owner.unsent_block_count += get_transfer_block_count();
-}
-
-void Piece::mark_first_part() {
-  is_first_part_ = true;
-  cap_flags_ |= wire::kFlagFirstPart;
-  ++owner_.unsent_request_count;
+  if (descriptor.is_first_part) cap_flags_ |= wire::kFlagFirstPart;
 }
 
 wire::Flags Piece::take_cap_flags() {
   if (std::exchange(is_sent_, true)) return 0;
-  owner_.unsent_request_count -= is_first_part_;
-  owner_.unsent_block_count -= get_transfer_block_count();
-  owner_.on_piece_sent();
+  owner_.on_piece_sent(descriptor_);
   return cap_flags_;
 }
 
@@ -60,24 +52,19 @@ wire::Flags Piece::take_cap_flags() {
 bool Piece::charge_reservation(TimePoint now) {
   const bool is_reserved = get_reservation_time() <= now;
   if (is_reserved || !is_conforming())
-    owner_.reservation_meter.record_request(get_transfer_block_count(),
-                                            pending_.timeline.arrival_time, now);
+    owner_.reservation_meter.record_request(get_transfer_block_count(), descriptor_.arrival_time,
+                                            now);
   return is_reserved;
 }
 
 void Piece::start() {
   is_started_ = true;
   if (kind == Kind::kWrite && operation_ == Operation::kWrite) encrypt_request_data();
-  holder_.submit(*this);
-}
-
-std::uint32_t Piece::get_transfer_block_count() const {
-  const bool has_data = operation_ == Operation::kRead || operation_ == Operation::kWrite;
-  return has_data ? write.extent.block_count : 1;
+  if (!owner_.are_pieces_held) holder_.submit(*this);
 }
 
 bool Piece::overlaps(const Piece& other) const {
-  return stripe_index_ == other.stripe_index_ &&
+  return get_stripe_index() == other.get_stripe_index() &&
          write.extent.first_block < other.write.extent.get_end_block() &&
          other.write.extent.first_block < write.extent.get_end_block();
 }
@@ -113,7 +100,7 @@ void Piece::on_blocks(std::span<const wire::ReceivedBlock> blocks) {
 }
 
 void Piece::on_list(const wire::ReceivedList& list) {
-  list_ = std::make_unique<wire::ReceivedList>(list);
+  listing_ = std::make_unique<PieceListing>(PieceListing{list, write.extent.get_end_block()});
 }
 
 void Piece::on_completion(StatusCode code, qos::Phase phase) {
@@ -121,10 +108,10 @@ void Piece::on_completion(StatusCode code, qos::Phase phase) {
   // A partial write counts once. See qos::Scheduler::take_prepaid_read.
   if (!is_read_modify_write_ || kind == Kind::kWrite)
     owner_.service_counters.record_completion(get_transfer_block_count(), phase);
-  if (std::exchange(is_first_part_, false)) ++owner_.service_counters.request_count;
+  if (std::exchange(is_request_uncounted_, false)) ++owner_.service_counters.request_count;
   // The volume's last block may be partial. A piece that covers it needs none of its old bytes.
   if (code == StatusCode::kCorrupt && is_read_modify_write_ && offset_bytes_ % kBlockBytes == 0 &&
-      end_bytes_ == owner_.get_size_bytes()) {
+      descriptor_.ends_volume) {
     modify_block({});
     code = StatusCode::kOk;
   }
@@ -133,16 +120,26 @@ void Piece::on_completion(StatusCode code, qos::Phase phase) {
     if (operation_ == Operation::kWrite) merge_waiting_writes();
     return holder_.submit(*this);
   }
-  if (code != StatusCode::kOk) {
-    pending_.code = code;
-  } else if (list_) {
-    pending_.allocation_map->add_listing(owner_.layout, stripe_index_, *list_,
-                                         write.extent.get_end_block());
-  }
   start_followers(code == StatusCode::kOk);
   write.data = {};
-  merged_writes_.empty() ? owner_.on_piece_completion(*this)
-                         : complete_with_merged_writes(code, phase);
+  merged_writes_.empty() ? complete(code, phase) : complete_with_merged_writes(code, phase);
+}
+
+void Piece::complete(StatusCode code, qos::Phase phase) {
+  owner_.on_piece_completion(
+      *this, {.pending = descriptor_.pending,
+              .listing = code == StatusCode::kOk ? std::move(listing_) : nullptr,
+              .send_time = send_time,
+              .reply_member_id = reply_member_id,
+              .shard_times = shard_times,
+              .code = code,
+              .phase = phase,
+              .priority = priority,
+              .stripe_index = descriptor_.stripe_index,
+              .transfer_block_count = static_cast<std::uint8_t>(get_transfer_block_count()),
+              .is_first_part = descriptor_.is_first_part,
+              .view_start_time = holder_.get_view_start_time(),
+              .base_round_trip = holder_.get_base_round_trip()});
 }
 
 // Each partial write of a block would otherwise read it again, after the previous one has
@@ -169,7 +166,7 @@ void Piece::merge_waiting_writes() {
   for (const StripeOperation& operation : merged_writes_) {
     const auto& piece = static_cast<const Piece&>(operation);
     gather_request_data(
-        piece.pending_.request, piece.offset_bytes_,
+        piece.descriptor_, piece.offset_bytes_,
         {block + piece.offset_bytes_ % kBlockBytes, piece.end_bytes_ - piece.offset_bytes_});
   }
   encrypt_block(0, block);
@@ -183,7 +180,7 @@ void Piece::complete_with_merged_writes(StatusCode code, qos::Phase phase) {
     operation.reply_member_id = reply_member_id;
     operation.shard_times = shard_times;
   }
-  owner_.on_piece_completion(*this);
+  complete(code, phase);
   while (!writes.empty()) take_front(writes).on_completion(code, phase);
 }
 
@@ -214,17 +211,17 @@ void Piece::encrypt_block(std::uint32_t index, const std::byte* source) {
 }
 
 void Piece::prefetch_block(std::uint64_t offset_bytes) const {
-  if (offset_bytes < end_bytes_) prefetch_request_data(pending_.request, offset_bytes);
+  if (offset_bytes < end_bytes_) prefetch_request_data(descriptor_, offset_bytes);
 }
 
 void Piece::encrypt_request_data() {
   write.data = owner_.buffer_pool.allocate(write.extent.block_count);
   for (std::uint32_t index = 0; index < write.extent.block_count; ++index) {
     const std::uint64_t offset = offset_bytes_ + std::uint64_t{index} * kBlockBytes;
-    MutableBytes source = get_request_data(pending_.request, offset);
+    MutableBytes source = get_request_data(descriptor_, offset);
     if (source.size() < kBlockBytes) {
       source = write.data.get_block(index);
-      gather_request_data(pending_.request, offset, source);
+      gather_request_data(descriptor_, offset, source);
     }
     prefetch_block(offset + kBlockBytes);
     encrypt_block(index, source.data());
@@ -237,14 +234,14 @@ void Piece::copy_to_request(std::span<const wire::ReceivedBlock> blocks) {
   for (const wire::ReceivedBlock& block : blocks) {
     const std::uint64_t volume_block = offset / kBlockBytes;
     const std::uint64_t length = std::min(end_bytes_, (volume_block + 1) * kBlockBytes) - offset;
-    const MutableBytes destination = get_request_data(pending_.request, offset);
+    const MutableBytes destination = get_request_data(descriptor_, offset);
     prefetch_block(offset + length);
     if (length == kBlockBytes && destination.size() >= kBlockBytes) {
       decrypt_block(volume_block, block, destination.data());
     } else {
       std::array<std::byte, kBlockBytes> plaintext;
       decrypt_block(volume_block, block, plaintext.data());
-      scatter_request_data(pending_.request, offset, {&plaintext[offset % kBlockBytes], length});
+      scatter_request_data(descriptor_, offset, {&plaintext[offset % kBlockBytes], length});
     }
     offset += length;
   }
@@ -263,7 +260,7 @@ void Piece::modify_block(const wire::ReceivedBlock& block) {
   if (operation_ == Operation::kTrim) {
     std::memset(range, 0, end_bytes_ - offset_bytes_);
   } else {
-    gather_request_data(pending_.request, offset_bytes_, {range, end_bytes_ - offset_bytes_});
+    gather_request_data(descriptor_, offset_bytes_, {range, end_bytes_ - offset_bytes_});
   }
   encrypt_block(0, plaintext);
 }

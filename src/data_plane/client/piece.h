@@ -3,35 +3,17 @@
 #include <cstdint>
 #include <memory>
 
-#include "data_plane/client/allocation_map.h"
 #include "data_plane/client/block_cipher.h"
-#include "data_plane/client/volume_accounting.h"
+#include "data_plane/client/piece_messages.h"
 #include "data_plane/qos/reservation_meter.h"
 #include "data_plane/replication/holder.h"
 #include "keel/request.h"
 
 namespace keel::client {
 
-// An application request between its submission and its completion.
-struct PendingRequest : ListNode<PendingRequest> {
-  explicit PendingRequest(Request& submitted) : request(submitted) {}
-
-  Request& request;
-  std::uint64_t issued_bytes = 0;  // The prefix that has been split into pieces.
-  std::uint32_t piece_count = 0;   // Of those, the incomplete ones.
-  StatusCode code = StatusCode::kOk;
-  std::uint64_t backlog_block_count = 0;  // Of its volume, once it was accepted.
-  std::uint64_t first_block_number = 0;   // Its volume had accepted this many blocks before.
-  bool is_conforming = false;
-  bool is_marked = false;                             // See RequestPipeline::mark_mutations.
-  std::unique_ptr<AllocationMap> allocation_map;      // kBlockStatus only
-  const wire::BaseSnapshot* base_snapshot = nullptr;  // See Request::base_snapshot_id.
-  RequestTimeline timeline;
-};
-
 class Piece;
 
-// What the pieces of one volume share.
+// What the pieces of one volume on one core share.
 class PieceOwner {
  public:
   PieceOwner(const wire::Lease& lease, BufferPool& core_buffer_pool)
@@ -40,19 +22,17 @@ class PieceOwner {
         buffer_pool(core_buffer_pool) {}
   virtual ~PieceOwner() = default;
 
-  virtual std::uint64_t get_size_bytes() const = 0;
-  virtual void on_piece_sent() = 0;
+  // Called once for each piece: when it is first sent, or completes without that.
+  virtual void on_piece_sent(const PieceDescriptor& piece) = 0;
   // May destroy the piece.
-  virtual void on_piece_completion(Piece& piece) = 0;
+  virtual void on_piece_completion(Piece& piece, PieceResult&& result) = 0;
 
   const StripeLayout layout;
   BlockCipher cipher;
   BufferPool& buffer_pool;
   qos::ServiceCounters service_counters;
   qos::ReservationMeter reservation_meter;
-  // Of the pieces that have never been sent.
-  std::uint32_t unsent_request_count = 0;
-  std::uint32_t unsent_block_count = 0;
+  bool are_pieces_held = false;  // A piece that starts is submitted only by Piece::resubmit.
 };
 
 struct OverlapTag;
@@ -63,10 +43,7 @@ class Piece : public replication::StripeOperation,
               public ListNode<Piece>,
               public ListNode<OverlapTag> {
  public:
-  // The piece is the stripe's part of the volume's bytes [offset_bytes, offset_bytes +
-  // length_bytes).
-  Piece(PieceOwner& owner, PendingRequest& pending, replication::Holder& holder,
-        std::uint32_t stripe_index, std::uint64_t offset_bytes, std::uint64_t length_bytes);
+  Piece(PieceOwner& owner, const PieceDescriptor& descriptor, replication::Holder& holder);
 
   // Encrypts the data, if any, and submits the piece to its holder.
   void start();
@@ -74,15 +51,10 @@ class Piece : public replication::StripeOperation,
   void resubmit() {
     if (is_started_) holder_.submit(*this);
   }
-  // Makes it the piece that limit_iops counts for its request.
-  void mark_first_part();
   // Keeps the shards from counting it against the caps.
   void clear_cap_flags() { cap_flags_ = 0; }
 
-  PendingRequest& get_pending_request() const { return pending_; }
-  const replication::Holder& get_holder() const { return holder_; }
-  // The 4 KiB equivalents that the piece counts as.
-  std::uint32_t get_transfer_block_count() const;
+  std::uint32_t get_transfer_block_count() const { return descriptor_.get_transfer_block_count(); }
 
   bool overlaps(const Piece& other) const;
   // Whether this piece must wait for `earlier` to complete.
@@ -92,7 +64,7 @@ class Piece : public replication::StripeOperation,
   // Replaces start(): the read takes the data of `write_piece` when that is acknowledged. Later
   // writes need not wait for it, so a hot block costs no round trip for each change of operation.
   void follow(Piece& write_piece) { write_piece.followers_.push_back(*this); }
-  std::uint32_t get_stripe_index() const { return stripe_index_; }
+  std::uint32_t get_stripe_index() const { return descriptor_.stripe_index; }
 
   std::uint64_t number = 0;            // Rises with the order of submission.
   replication::OperationList waiters;  // The pieces whose latest conflict is this one.
@@ -108,6 +80,7 @@ class Piece : public replication::StripeOperation,
   void start_followers(bool is_acknowledged);
   void merge_waiting_writes();
   void complete_with_merged_writes(StatusCode code, qos::Phase phase);
+  void complete(StatusCode code, qos::Phase phase);
   void copy_from_write(const Piece& write_piece);
   void decrypt_block(std::uint64_t volume_block, const wire::ReceivedBlock& block,
                      std::byte* destination);
@@ -118,21 +91,20 @@ class Piece : public replication::StripeOperation,
   void modify_block(const wire::ReceivedBlock& block);
 
   PieceOwner& owner_;
-  PendingRequest& pending_;
+  const PieceDescriptor descriptor_;
   replication::Holder& holder_;
-  const std::uint32_t stripe_index_;
   const std::uint64_t offset_bytes_;
   const std::uint64_t end_bytes_;
   const Operation operation_;
   const bool is_mutation_;
   const bool is_read_modify_write_;
-  bool is_first_part_ = false;
+  bool is_request_uncounted_;  // In the service counters.
   wire::Flags cap_flags_ = 0;
   bool is_sent_ = false;
   bool is_started_ = false;
   replication::OperationList followers_;
   replication::OperationList merged_writes_;  // The later partial writes that this one stores too.
-  std::unique_ptr<wire::ReceivedList> list_;  // From on_list until on_completion.
+  std::unique_ptr<PieceListing> listing_;     // From on_list until on_completion.
 };
 
 }  // namespace keel::client

@@ -9,8 +9,13 @@
 #include "keel/request.h"
 
 // Access to a request's data, which may be in several buffers. Offsets are those in the volume.
+// `request` is a Request or a PieceDescriptor.
 
 namespace keel::client {
+
+constexpr bool has_data(Operation operation) {
+  return operation == Operation::kRead || operation == Operation::kWrite;
+}
 
 inline MutableBytes get_request_data(const Request& request, std::uint64_t offset_bytes) {
   return request.get_data(offset_bytes - request.offset_bytes);
@@ -20,7 +25,7 @@ inline MutableBytes get_request_data(const Request& request, std::uint64_t offse
 // application's CPU. A prefetch stalls once the CPU's 16 or so fill buffers are taken, so the rest
 // of the block is left to the hardware, which continues while the cipher runs. See
 // journal/vhost.md.
-inline void prefetch_request_data(const Request& request, std::uint64_t offset_bytes) {
+void prefetch_request_data(const auto& request, std::uint64_t offset_bytes) {
   constexpr std::size_t kPrefetchBytesMax = 16 * kCacheLineBytes;
   const Bytes data = get_request_data(request, offset_bytes);
   const std::size_t byte_count = std::min(data.size(), kPrefetchBytesMax);
@@ -30,8 +35,8 @@ inline void prefetch_request_data(const Request& request, std::uint64_t offset_b
   }
 }
 
-inline void gather_request_data(const Request& request, std::uint64_t offset_bytes,
-                                MutableBytes destination) {
+void gather_request_data(const auto& request, std::uint64_t offset_bytes,
+                         MutableBytes destination) {
   for (std::size_t copied_bytes = 0; copied_bytes < destination.size();) {
     const Bytes part = get_request_data(request, offset_bytes + copied_bytes);
     const std::size_t byte_count = std::min(part.size(), destination.size() - copied_bytes);
@@ -40,7 +45,7 @@ inline void gather_request_data(const Request& request, std::uint64_t offset_byt
   }
 }
 
-inline void scatter_request_data(const Request& request, std::uint64_t offset_bytes, Bytes source) {
+void scatter_request_data(const auto& request, std::uint64_t offset_bytes, Bytes source) {
   for (std::size_t copied_bytes = 0; copied_bytes < source.size();) {
     const MutableBytes part = get_request_data(request, offset_bytes + copied_bytes);
     const std::size_t byte_count = std::min(part.size(), source.size() - copied_bytes);

@@ -9,11 +9,10 @@
 namespace keel::client {
 namespace {
 
-// The core's time for one slice: a write is encrypted once and sent twice.
-constexpr Duration kSliceCost = 1us;
-constexpr Duration kReadBlockCost = 1us;
-constexpr Duration kWriteBlockCost = 2us;
-// For each run of a block status.
+// A volume reports its cost to its balancer in steps of this size.
+constexpr Duration kReportedCostMin = 200us;
+// For each step of a block status, and for each of its runs.
+constexpr Duration kMergeStepCost = 1us;
 constexpr Duration kMergeCost = 40ns;
 
 // A small conforming request passes at most this many queued requests,
@@ -48,25 +47,8 @@ constexpr Duration kSlowProgressTimeout = 1s;
 constexpr Duration kRetryDelayMin = 100us;
 constexpr std::chrono::microseconds kOverloadRetryDelay = 1ms;
 
-bool has_data(const Request& request) {
-  return request.operation == Operation::kRead || request.operation == Operation::kWrite;
-}
-
-std::uint32_t get_transfer_bytes(const Request& request) {
-  return has_data(request) ? request.length_bytes : 0;
-}
-
 std::uint32_t count_blocks(std::uint32_t transfer_bytes) {
   return std::max<std::uint32_t>(1, divide_rounding_up(transfer_bytes, kBlockBytes));
-}
-
-bool is_small(const Request& request) {
-  return request.length_bytes <=
-         (qos::ArrivalCurve::kSmallBlockCountMax - 1) * std::uint64_t{kBlockBytes};
-}
-
-bool is_budgeted(const PendingRequest& pending) {
-  return pending.is_conforming && is_small(pending.request);
 }
 
 // Interleaving keeps a range contiguous within each stripe, so each needs at most one piece.
@@ -79,8 +61,9 @@ std::uint32_t count_pieces(const StripeLayout& layout, std::uint64_t offset_byte
 
 // Returns the 4 KiB equivalents of `request`. One without data costs one for each of its stripes.
 std::uint32_t count_blocks(const StripeLayout& layout, const Request& request) {
-  return has_data(request) ? count_blocks(request.length_bytes)
-                           : count_pieces(layout, request.offset_bytes, request.length_bytes);
+  return has_data(request.operation)
+             ? count_blocks(request.length_bytes)
+             : count_pieces(layout, request.offset_bytes, request.length_bytes);
 }
 
 // The next part of a request that passes the gate and the scheduler as one.
@@ -95,7 +78,7 @@ Slice get_next_slice(const PendingRequest& pending) {
   const Request& request = pending.request;
   const std::uint64_t offset = request.offset_bytes + pending.issued_bytes;
   std::uint64_t length = request.length_bytes - pending.issued_bytes;
-  if (has_data(request))
+  if (has_data(request.operation))
     length = std::min<std::uint64_t>(length, kChunkBytes - offset % kChunkBytes);
   if (request.operation == Operation::kWrite || request.operation == Operation::kTrim) {
     if (offset % kBlockBytes != 0) {
@@ -107,24 +90,25 @@ Slice get_next_slice(const PendingRequest& pending) {
   return {.offset_bytes = offset,
           .length_bytes = length,
           .request_count = pending.issued_bytes == 0 ? 1U : 0U,
-          .transfer_bytes = static_cast<std::uint32_t>(has_data(request) ? length : 0)};
+          .transfer_bytes = static_cast<std::uint32_t>(has_data(request.operation) ? length : 0)};
 }
 
 }  // namespace
 
 RequestPipeline::RequestPipeline(EngineContext& context, const wire::Lease& lease,
-                                 const VolumeOptions& options, Holders& holders,
+                                 const VolumeOptions& options,
+                                 replication::HolderObserver& holder_observer,
                                  VolumeAccounting& accounting)
-    : PieceOwner(lease, context.buffer_pool),
-      context_(context),
-      holders_(holders),
+    : context_(context),
       accounting_(accounting),
       options_(options),
+      layout_{static_cast<std::uint32_t>(lease.stripes.size())},
       is_read_only_(lease.stripes.front().capability.is_read_only != 0),
       base_snapshots_(lease.base_snapshots),
       size_bytes_(lease.size_bytes),
       submission_gate_(lease.stripes.front().capability.qos, qos::CapGate::kSubmissionBurst),
-      completion_gate_(lease.stripes.front().capability.qos, qos::CapGate::kCompletionBurst) {
+      completion_gate_(lease.stripes.front().capability.qos, qos::CapGate::kCompletionBurst),
+      stripes_(context, lease, *this, holder_observer) {
   set_settings(lease.stripes.front().capability.qos);
 }
 
@@ -142,7 +126,7 @@ void RequestPipeline::set_settings(const qos::Settings& settings) {
   if (!gated_.empty()) context_.timers.schedule(completion_timer_, kImmediately);
   if (std::exchange(settings_, settings) != settings) {
     // These passed the gate at the old caps, so no shard may count them against the new ones.
-    for (Piece& piece : active_pieces_) piece.clear_cap_flags();
+    stripes_.clear_cap_flags();
   }
   apply_reservation();
 }
@@ -156,12 +140,10 @@ void RequestPipeline::apply_reservation() {
   qos::Settings settings = settings_;
   settings.reservation_iops = std::min(settings.reservation_iops, reservation_iops_max_);
   arrival_curve_.set_settings(settings);
-  reservation_meter.set_reservation(settings.reservation_iops, context_.timers.get_time());
-  // The gates enforce the caps, so the core's scheduler only orders.
-  context_.scheduler.set_policy(
-      flow_,
-      {.settings = {.reservation_iops = settings.reservation_iops, .weight = settings.weight}},
-      context_.timers.get_time());
+  // The gates enforce the caps, so the cores' schedulers only order.
+  settings = {.reservation_iops = settings.reservation_iops, .weight = settings.weight};
+  context_.scheduler.set_policy(flow_, {.settings = settings}, context_.timers.get_time());
+  stripes_.set_settings(settings);
   link_once(context_.woken_pipelines, *this);
 }
 
@@ -185,18 +167,23 @@ void RequestPipeline::set_completions_withheld(bool are_completions_withheld) {
   if (!gated_.empty()) context_.timers.schedule(completion_timer_, kImmediately);
 }
 
-replication::Holder& RequestPipeline::get_first_holder(const Request& request) const {
-  return holders_[request.offset_bytes / kChunkBytes % layout.stripe_count];
+void RequestPipeline::set_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  link_once(context_.woken_pipelines, *this);
+}
+
+const replication::Holder* RequestPipeline::find_local_holder(std::uint64_t offset_bytes) const {
+  return stripes_.find_local_holder(layout_.get_stripe_index(offset_bytes / kBlockBytes));
 }
 
 // An idle volume's state has usually left the cache. These misses overlap, and those of what the
 // reply needs pass while the request is in flight. See journal/short-path.md.
 void RequestPipeline::prefetch_cold_state(const Request& request) const {
   prefetch_object(context_);
-  prefetch_object(get_first_holder(request));
+  if (const auto* const holder = find_local_holder(request.offset_bytes)) prefetch_object(*holder);
   context_.requests.prefetch_next();
   context_.pieces.prefetch_next();
-  cipher.prefetch();
+  stripes_.prefetch_cipher();
   accounting_.prefetch_histogram(request.operation);
 }
 
@@ -208,7 +195,7 @@ Status RequestPipeline::submit(Request& request) {
     accounting_.record_busy();
     backlog_limit_.record_refusal(bulk_count_ == 0, context_.core.get_time());
     // The curve measures the offered load.
-    arrival_curve_.record_request(count_blocks(layout, request), is_small(request),
+    arrival_curve_.record_request(count_blocks(layout_, request), is_small(request),
                                   context_.core.get_time());
     // The application cannot submit, and so learn of a refusal, while its thread polls.
     context_.core.request_short_steps();
@@ -221,7 +208,7 @@ Status RequestPipeline::submit(Request& request) {
         request.offset_bytes, request.length_bytes, pending.base_snapshot != nullptr);
   }
   queued_.push_back(pending);
-  const std::uint32_t request_block_count = count_blocks(layout, request);
+  const std::uint32_t request_block_count = count_blocks(layout_, request);
   backlog_block_count_ += request_block_count;
   pending.backlog_block_count = backlog.block_count + request_block_count;
   pending.first_block_number = backlog_limit_.get_accepted_block_count();
@@ -248,7 +235,7 @@ bool RequestPipeline::is_valid(const Request& request) const {
   return request.operation <= Operation::kBlockStatus && request.length_bytes > 0 &&
          request.offset_bytes < size_bytes_ &&
          request.length_bytes <= size_bytes_ - request.offset_bytes &&
-         (!has_data(request) ||
+         (!has_data(request.operation) ||
           (request.data != nullptr && request.length_bytes <= kTransferBytesMax));
 }
 
@@ -293,17 +280,17 @@ Status RequestPipeline::check_backlog(const Request& request,
 
 bool RequestPipeline::has_filled_windows(unsigned window_count) const {
   // A small request must not wait for the large ones that its volume has in flight.
-  const std::uint32_t extra_block_count = is_budgeted(queued_.front()) ? 2 * kChunkBlockCount : 0;
+  const std::uint32_t extra_block_count = queued_.front().is_budgeted() ? 2 * kChunkBlockCount : 0;
   // Enough to fill every stripe's credit windows. The rest waits unsplit and unencrypted.
   const std::uint64_t block_count_max =
-      std::uint64_t{2} * wire::kCreditWindowMax * layout.stripe_count +
+      std::uint64_t{2} * wire::kCreditWindowMax * layout_.stripe_count +
       settings_.reservation_iops * backlog_limit_.get_base_latency() / 1s;
   return active_block_count_ >= window_count * block_count_max + extra_block_count ||
          submission_gate_.get_drain_time(issued_request_count_,
                                          std::uint64_t{active_block_count_} * kBlockBytes) >=
              window_count * qos::kInFlightTimeMax ||
-         submission_gate_.get_drain_time(unsent_request_count,
-                                         std::uint64_t{unsent_block_count} * kBlockBytes) >=
+         submission_gate_.get_drain_time(unsent_request_count_,
+                                         std::uint64_t{unsent_block_count_} * kBlockBytes) >=
              window_count * kUnsentTimeMax;
 }
 
@@ -340,7 +327,7 @@ void RequestPipeline::overtake_large_request() {
   std::size_t index = 0;
   for (PendingRequest& pending : queued_) {
     if (index++ > kOvertakenRequestCountMax) return;
-    if (!is_budgeted(pending)) continue;
+    if (!pending.is_budgeted()) continue;
     if (move_to_front(pending)) ++overtake_count_;
     return;
   }
@@ -350,7 +337,7 @@ void RequestPipeline::overtake_large_request() {
 bool RequestPipeline::must_leave_room_for_small_requests() const {
   const PendingRequest& first = queued_.front();
   const TimePoint now = context_.timers.get_time();
-  return active_block_count_ >= kShortWindowBlockCount * layout.stripe_count &&
+  return active_block_count_ >= kShortWindowBlockCount * layout_.stripe_count &&
          queued_budgeted_count_ == 0 && first.is_conforming &&
          first.request.operation == Operation::kWrite && !are_writes_blocked_ &&
          now < budgeted_arrival_time_ + kShortWindowDuration &&
@@ -364,10 +351,10 @@ void RequestPipeline::record_arrivals() {
   for (; next != queued_.end(); ++next) {
     accounting_.record_arrival(next->timeline);
     next->is_conforming = arrival_curve_.record_request(
-        count_blocks(layout, next->request), is_small(next->request), context_.core.get_time());
+        count_blocks(layout_, next->request), is_small(next->request), context_.core.get_time());
     if (next->is_conforming) context_.core.request_short_steps();
     bulk_count_ += !next->is_conforming;
-    if (!is_budgeted(*next)) continue;
+    if (!next->is_budgeted()) continue;
     ++queued_budgeted_count_;
     ++budgeted_count_;
     budgeted_arrival_time_ = context_.core.get_time();
@@ -406,7 +393,7 @@ bool RequestPipeline::has_filled_burst_window() const {
 // Returns whether the next slice has passed the submission gate, and so must enter the scheduler.
 bool RequestPipeline::prepare_next_slice() {
   record_arrivals();
-  if (is_scheduled_ || queued_.empty()) return false;
+  if (is_scheduled_ || is_paused_ || queued_.empty()) return false;
   overtake_large_request();
   if (has_filled_windows(1) && !overtake_blocked_writes()) return false;
   if (must_leave_room_for_small_requests()) return false;
@@ -427,10 +414,13 @@ bool RequestPipeline::prepare_next_slice() {
   submission_gate_.charge(slice.request_count, slice.transfer_bytes, now);
 
   const Request& request = queued_.front().request;
-  block_count = has_data(request) ? count_blocks(slice.transfer_bytes)
-                                  : count_pieces(layout, slice.offset_bytes, slice.length_bytes);
-  cost = kSliceCost + std::exchange(uncharged_search_cost_, {}) +
-         block_count * (request.operation == Operation::kRead ? kReadBlockCost : kWriteBlockCost);
+  block_count = has_data(request.operation)
+                    ? count_blocks(slice.transfer_bytes)
+                    : count_pieces(layout_, slice.offset_bytes, slice.length_bytes);
+  cost = find_local_holder(slice.offset_bytes) == nullptr && has_data(request.operation)
+             ? ExecutorLink::kPieceCost
+             : estimate_slice_cost(request.operation, block_count);
+  cost += std::exchange(uncharged_search_cost_, {});
   priority = queued_.front().is_conforming ? tier_priority_ : qos::Priority::kBulk;
   is_scheduled_ = true;
   return true;
@@ -442,12 +432,12 @@ void RequestPipeline::schedule_next_slice() {
 
 void RequestPipeline::issue_or_schedule_slice() {
   if (queued_request_count_ != 1 || queued_.empty()) return schedule_next_slice();
-  const replication::Holder& holder = get_first_holder(queued_.front().request);
-  holder.prefetch_links();
+  const replication::Holder* const holder = find_local_holder(queued_.front().request.offset_bytes);
+  if (holder != nullptr) holder->prefetch_links();
   if (!prepare_next_slice()) return;
-  holder.prefetch_connections();
+  if (holder != nullptr) holder->prefetch_connections();
   const TimePoint now = context_.timers.get_time();
-  if (is_budgeted(queued_.front()) && context_.scheduler.is_idle() &&
+  if (queued_.front().is_budgeted() && context_.scheduler.is_idle() &&
       context_.core.may_run_at_once(priority) &&
       context_.scheduler.try_dispatch_on_arrival(flow_, *this, now))
     return issue_slice();
@@ -459,26 +449,41 @@ void RequestPipeline::issue_slice() {
   PendingRequest& pending = queued_.front();
   const Slice slice = get_next_slice(pending);
   if (const auto next = std::next(queued_.begin());
-      next != queued_.end() && next->request.operation == Operation::kWrite)
+      next != queued_.end() && next->request.operation == Operation::kWrite &&
+      find_local_holder(next->request.offset_bytes) != nullptr)
     prefetch_request_data(next->request, next->request.offset_bytes);
   const std::uint64_t first_chunk = slice.offset_bytes / kChunkBytes;
-  const std::uint32_t piece_count = count_pieces(layout, slice.offset_bytes, slice.length_bytes);
+  const std::uint32_t piece_count = count_pieces(layout_, slice.offset_bytes, slice.length_bytes);
   for (std::uint32_t index = 0; index < piece_count; ++index) {
-    const std::uint32_t stripe_index = (first_chunk + index) % layout.stripe_count;
-    if (request_count_ > 1) prefetch_object(holders_[stripe_index]);
-    Piece& piece = context_.pieces.create(*this, pending, holders_[stripe_index], stripe_index,
-                                          slice.offset_bytes, slice.length_bytes);
-    if (slice.request_count > 0 && index == 0) piece.mark_first_part();
-    piece.priority = priority;
-    piece.slack_us = pending.is_conforming
-                         ? overhead_us_
-                         : slack_.get_duration(stripe_index, context_.get_saturation_time()) / 1us;
+    const std::uint32_t stripe_index = (first_chunk + index) % layout_.stripe_count;
+    const PieceDescriptor piece{
+        .pending = &pending,
+        .request = &pending.request,
+        .offset_bytes = slice.offset_bytes,
+        .length_bytes = slice.length_bytes,
+        .base_sequence = pending.base_snapshot == nullptr
+                             ? Sequence{}
+                             : pending.base_snapshot->sequences[stripe_index],
+        .arrival_time = pending.timeline.arrival_time,
+        .slack_us = static_cast<std::uint16_t>(
+            pending.is_conforming
+                ? overhead_us_
+                : slack_.get_duration(stripe_index, context_.get_saturation_time()) / 1us),
+        .stripe_index = static_cast<std::uint8_t>(stripe_index),
+        .operation = pending.request.operation,
+        .priority = priority,
+        .is_first_part = slice.request_count > 0 && index == 0,
+        .ends_volume = slice.offset_bytes + slice.length_bytes == size_bytes_};
     ++pending.piece_count;
     active_block_count_ += piece.get_transfer_block_count();
-    active_pieces_.push_back(piece);
-    holders_[stripe_index].prefetch_links();
-    uncharged_search_cost_ += overlaps_.add(piece);
+    unsent_block_count_ += piece.get_transfer_block_count();
+    uncharged_search_cost_ += stripes_.start_piece(piece);
   }
+  unsent_request_count_ += slice.request_count;
+  const Duration slice_cost = estimate_slice_cost(pending.request.operation, block_count);
+  context_.own_cost += slice_cost;
+  if ((unreported_cost_ += slice_cost) >= kReportedCostMin)
+    balancer_.record_cost(std::exchange(unreported_cost_, {}));
   if (!is_small(pending.request)) overtake_count_ = 0;
   pending.issued_bytes += slice.length_bytes;
   queued_bytes_ -= slice.transfer_bytes;
@@ -486,49 +491,54 @@ void RequestPipeline::issue_slice() {
     accounting_.record_issue(pending.timeline);
     issued_.push_back(take_front(queued_));
     --queued_request_count_;
-    queued_budgeted_count_ -= is_budgeted(pending);
+    queued_budgeted_count_ -= pending.is_budgeted();
     ++issued_request_count_;
   }
   if (!queued_.empty()) schedule_next_slice();
 }
 
-void RequestPipeline::on_piece_sent() {
+void RequestPipeline::on_pieces_sent(std::uint32_t request_count, std::uint32_t sent_block_count) {
+  unsent_request_count_ -= request_count;
+  unsent_block_count_ -= sent_block_count;
   if (!queued_.empty() && !is_scheduled_) link_once(context_.woken_pipelines, *this);
 }
 
-void RequestPipeline::update_backlog_limit(const Piece& last_piece) {
-  const PendingRequest& completed = last_piece.get_pending_request();
+void RequestPipeline::update_backlog_limit(const PieceResult& last_piece) {
+  const PendingRequest& completed = *last_piece.pending;
   backlog_limit_.record_completion(
       {.found_block_count = completed.backlog_block_count,
-       .end_block_number = completed.first_block_number + count_blocks(layout, completed.request),
+       .end_block_number = completed.first_block_number + count_blocks(layout_, completed.request),
        .arrival_time = completed.timeline.arrival_time,
        .times = completed.timeline.times,
-       .base_round_trip = last_piece.get_holder().get_base_round_trip(),
+       .base_round_trip = last_piece.base_round_trip,
        .is_oldest = are_writes_blocked_ || &completed == find_oldest_request()},
       request_count_, context_.timers.get_time());
 }
 
-void RequestPipeline::on_piece_completion(Piece& piece) {
-  PendingRequest& pending = piece.get_pending_request();
-  overlaps_.remove(piece);
+void RequestPipeline::on_piece_completion(PieceResult&& result) {
+  PendingRequest& pending = *result.pending;
+  if (result.code != StatusCode::kOk) pending.code = result.code;
+  if (result.listing) {
+    pending.allocation_map->add_listing(layout_, result.stripe_index, result.listing->list,
+                                        result.listing->end_block);
+  }
   if (get_age(pending) >= kStuckTime)
     slow_progress_end_ = context_.timers.get_time() + kSlowProgressTimeout;
-  if (!pending.is_conforming && piece.send_time != kNever)
-    slack_.record_queue_time(piece.get_stripe_index(), piece.shard_times.queue_us * 1us);
-  active_block_count_ -= piece.get_transfer_block_count();
+  if (!pending.is_conforming && result.send_time != kNever)
+    slack_.record_queue_time(result.stripe_index, result.shard_times.queue_us * 1us);
+  active_block_count_ -= result.transfer_block_count;
   if (active_block_count_ == 0) slack_.record_idle_volume();
   const bool is_last_piece =
       --pending.piece_count == 0 && pending.issued_bytes == pending.request.length_bytes;
   if (is_last_piece) {
-    accounting_.record_service(pending.timeline, piece, piece.get_holder().get_view_start_time());
-    update_backlog_limit(piece);
-    if (is_budgeted(pending)) {
+    accounting_.record_service(pending.timeline, result);
+    update_backlog_limit(result);
+    if (pending.is_budgeted()) {
       const RequestTimes& times = pending.timeline.times;
       overhead_us_ = std::min<Duration::rep>(
           (times.client_queue + times.network + times.shard_queue) / 1us, UINT16_MAX);
     }
   }
-  context_.pieces.destroy(piece);
   if (!queued_.empty()) link_once(context_.woken_pipelines, *this);
   if (!is_last_piece) return;
   if (pending.is_marked && --marked_request_count_ == 0)
@@ -557,7 +567,7 @@ Duration RequestPipeline::merge_listings() {
   if (map.is_merged()) gated_.push_back(take_front(merging_));
   schedule_merge_job();
   release_completions();
-  return kSliceCost + run_count * kMergeCost;
+  return kMergeStepCost + run_count * kMergeCost;
 }
 
 // After a stall, the requests in flight complete together. This gate spreads them, so that no
@@ -583,11 +593,11 @@ void RequestPipeline::complete_request(PendingRequest& pending) {
   const Status status{pending.code};
   if (pending.allocation_map && status.is_ok())
     request.extents = pending.allocation_map->take_extents();
-  budgeted_count_ -= is_budgeted(pending);
+  budgeted_count_ -= pending.is_budgeted();
   bulk_count_ -= pending.timeline.has_arrived() && !pending.is_conforming;
   update_burst();
   context_.requests.destroy(pending);
-  backlog_block_count_ -= count_blocks(layout, request);
+  backlog_block_count_ -= count_blocks(layout_, request);
   if (--request_count_ == 0 && idle_timer_ != nullptr) {
     context_.timers.schedule(*std::exchange(idle_timer_, nullptr), kImmediately);
   }
@@ -605,12 +615,6 @@ void RequestPipeline::mark_mutations(Timer& timer) {
   }
 }
 
-// A write may thus take effect twice. No later write or read of its blocks has completed.
-void RequestPipeline::resubmit_pieces() {
-  service_counters = {};
-  for (Piece& piece : active_pieces_) piece.resubmit();
-}
-
 void RequestPipeline::fail_requests(StatusCode code) {
   discard_pieces();
   while (!issued_.empty()) {
@@ -624,7 +628,8 @@ void RequestPipeline::discard_pieces() {
   if (std::exchange(is_scheduled_, false)) {
     context_.scheduler.cancel(flow_, *this, context_.timers.get_time());
   }
-  while (!active_pieces_.empty()) context_.pieces.destroy(active_pieces_.front());
+  balancer_.stop();
+  stripes_.discard_pieces();
   issued_.splice(issued_.begin(), merging_);
   issued_.splice(issued_.begin(), gated_);
   issued_.splice(issued_.end(), queued_);

@@ -3,33 +3,32 @@
 #include <cstdint>
 #include <optional>
 
-#include "common/base/fixed_vector.h"
 #include "data_plane/client/backlog_limit.h"
 #include "data_plane/client/batching_slack.h"
-#include "data_plane/client/engine_context.h"
-#include "data_plane/client/overlap_tracker.h"
+#include "data_plane/client/core_balancer.h"
 #include "data_plane/qos/arrival_curve.h"
 #include "data_plane/qos/cap_gate.h"
 
 namespace keel::client {
 
-using Holders = FixedVector<replication::Holder>;  // By stripe.
-
 // The path of one volume's requests through the client:
 //
-//   queue -> submission gate -> the core's scheduler -> pieces -> holders -> completion gate
+//   queue -> submission gate -> the core's scheduler -> executors -> completion gate
 //
 // The pipeline itself is the scheduler's request: it stands for the next slice of its first
 // request.
-class RequestPipeline final : public qos::ScheduledRequest,
+class RequestPipeline final : public SliceSource,
                               public ListNode<RequestPipeline>,
-                              public PieceOwner {
+                              private PieceObserver {
  public:
   RequestPipeline(EngineContext& context, const wire::Lease& lease, const VolumeOptions& options,
-                  Holders& holders, VolumeAccounting& accounting);
+                  replication::HolderObserver& holder_observer, VolumeAccounting& accounting);
   ~RequestPipeline() override;
 
-  std::uint64_t get_size_bytes() const final { return size_bytes_; }
+  StripeSet& get_stripes() { return stripes_; }
+  CoreBalancer& get_balancer() { return balancer_; }
+
+  std::uint64_t get_size_bytes() const { return size_bytes_; }
   void set_size_bytes(std::uint64_t size_bytes) { size_bytes_ = size_bytes; }
   void set_settings(const qos::Settings& settings);
   // See AttachedVolume::limit_reservation.
@@ -43,12 +42,11 @@ class RequestPipeline final : public qos::ScheduledRequest,
   void set_completions_withheld(bool are_completions_withheld);
 
   [[gnu::always_inline]] void prefetch() const {
-    prefetch_hot_members(*this, overlaps_);
-    prefetch_bytes(&overlaps_, kCacheLineBytes + 1);
+    prefetch_hot_members(*this, stripes_);
+    stripes_.prefetch();
   }
   Status submit(Request& request);
   std::uint32_t get_request_count() const { return request_count_; }
-  std::uint64_t get_overlap_comparison_count() const { return overlaps_.get_comparison_count(); }
   bool is_idle() const { return request_count_ == 0; }
   // Returns whether a request has waited longer than `timeout` for others than its own caps.
   bool has_overdue_request(Duration timeout) const {
@@ -59,8 +57,6 @@ class RequestPipeline final : public qos::ScheduledRequest,
   // Marks the incomplete writes and trims, and schedules `timer` when none of them remains.
   void mark_mutations(Timer& timer);
   bool has_marked_mutations() const { return marked_request_count_ > 0; }
-  // Call it once the holders have been replaced by those of a new lease.
-  void resubmit_pieces();
   // Completes every request with `code`. The holders must have been stopped.
   void fail_requests(StatusCode code);
 
@@ -68,15 +64,16 @@ class RequestPipeline final : public qos::ScheduledRequest,
   void schedule_next_slice();
   // Likewise, but issues a lone conforming request at once if nothing else on the core waits.
   void issue_or_schedule_slice();
-  // Called when the scheduler dispatches the pipeline.
-  void issue_slice();
+  void issue_slice() override;
 
  private:
-  void on_piece_sent() override;
-  void on_piece_completion(Piece& piece) override;
+  void on_pieces_sent(std::uint32_t request_count, std::uint32_t sent_block_count) override;
+  void on_piece_completion(PieceResult&& result) override;
 
   void prefetch_cold_state(const Request& request) const;
-  replication::Holder& get_first_holder(const Request& request) const;
+  // Returns the holder of the stripe at `offset_bytes`, or null if that runs on a helper.
+  const replication::Holder* find_local_holder(std::uint64_t offset_bytes) const;
+  void set_paused(bool is_paused);
   void apply_reservation();
   bool is_valid(const Request& request) const;
   const wire::BaseSnapshot* find_base_snapshot(const Request& request) const;
@@ -96,7 +93,7 @@ class RequestPipeline final : public qos::ScheduledRequest,
   bool overtake_blocked_writes();
   void overtake_large_request();
   bool must_leave_room_for_small_requests() const;
-  void update_backlog_limit(const Piece& last_piece);
+  void update_backlog_limit(const PieceResult& last_piece);
   void schedule_merge_job();
   Duration merge_listings();
   void release_completions();
@@ -104,9 +101,9 @@ class RequestPipeline final : public qos::ScheduledRequest,
   void discard_pieces();
 
   EngineContext& context_;
-  Holders& holders_;
   VolumeAccounting& accounting_;
   const VolumeOptions options_;
+  const StripeLayout layout_;
   const bool is_read_only_;
   const std::vector<wire::BaseSnapshot> base_snapshots_;
   std::uint64_t size_bytes_;
@@ -135,14 +132,18 @@ class RequestPipeline final : public qos::ScheduledRequest,
   qos::Priority tier_priority_{};
   BacklogLimit backlog_limit_{context_.stalls};
   TimePoint slow_progress_end_ = kImmediately;  // Until then, no request counts as stuck.
-  BatchingSlack slack_{layout.stripe_count};
+  BatchingSlack slack_{layout_.stripe_count};
   std::uint16_t overhead_us_ = 0;  // See wire::FrameHeader::slack_us.
   bool is_scheduled_ = false;
+  bool is_paused_ = false;  // While stripes move between cores.
   bool are_writes_blocked_ = false;
   bool are_completions_withheld_ = false;
 
-  IntrusiveList<Piece, Piece> active_pieces_;
-  std::uint32_t active_block_count_ = 0;
+  std::uint32_t active_block_count_ = 0;  // Of the incomplete pieces.
+  // Of the pieces that have never been sent.
+  std::uint32_t unsent_request_count_ = 0;
+  std::uint32_t unsent_block_count_ = 0;
+  Duration unreported_cost_{};        // Of the slices that balancer_ has yet to hear of.
   Duration uncharged_search_cost_{};  // The next slice pays for it.
 
   qos::CapGate completion_gate_;
@@ -150,7 +151,8 @@ class RequestPipeline final : public qos::ScheduledRequest,
   Timer* idle_timer_ = nullptr;
 
   // Of this member and the later ones, a lone request uses only the first bytes.
-  OverlapTracker overlaps_{context_.core, layout.stripe_count};
+  StripeSet stripes_;
+  CoreBalancer balancer_{context_, stripes_, [this](bool is_paused) { set_paused(is_paused); }};
   Timer submission_timer_{[this] { schedule_next_slice(); }};
   Timer completion_timer_{[this] { release_completions(); }};
   qos::Job merge_job_{[this] { return merge_listings(); }};

@@ -57,7 +57,8 @@ void SnapshotCoordinator::step() {
   if (!is_waiting_to_mark() || pipeline_.has_marked_mutations()) return;
   if (!progress_) return queue_markers();
   // Until the takeover, a previous holder's writes would precede the markers.
-  if (has_stage(BarrierStage::kDraining) && std::ranges::all_of(holders_, &Holder::has_taken_over))
+  if (has_stage(BarrierStage::kDraining) &&
+      std::ranges::all_of(pipeline_.get_stripes().get_statuses(), &StripeStatus::has_taken_over))
     set_stage(BarrierStage::kDrained);
 }
 
@@ -74,12 +75,14 @@ void SnapshotCoordinator::set_stage(BarrierStage stage) {
   timers_.schedule(timer_, kImmediately);
 }
 
-// The markers are queued at one instant. So if a write is in the snapshot, so are all that
-// completed before its submission, on any stripe. A stripe that loses its marker loses all later
-// writes too, so the next holder's marker, which precedes its writes, completes the same snapshot.
+// No request is submitted or completed while the cores queue the markers. So if a write is in the
+// snapshot, so are all that completed before its submission, on any stripe. A stripe that loses its
+// marker loses all later writes too, so the next holder's marker, which precedes its writes,
+// completes the same snapshot.
 void SnapshotCoordinator::queue_markers() {
   size_bytes_ = kUnlimitedBytes;
-  for (Holder& holder : holders_) holder.start_snapshot(snapshot_id_);
+  pipeline_.get_stripes().visit_holders(
+      [this](std::uint32_t, Holder& holder) { holder.start_snapshot(snapshot_id_); });
 }
 
 void SnapshotCoordinator::end_pause(BarrierStage stage) {

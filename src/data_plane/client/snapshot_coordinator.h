@@ -12,8 +12,8 @@ class SnapshotCoordinator {
  public:
   // The arguments must outlive this object. It schedules `timer` when step() has work to do, or
   // get_progress() has changed.
-  SnapshotCoordinator(TimerQueue& timers, Timer& timer, Holders& holders, RequestPipeline& pipeline)
-      : timers_(timers), timer_(timer), holders_(holders), pipeline_(pipeline) {}
+  SnapshotCoordinator(TimerQueue& timers, Timer& timer, RequestPipeline& pipeline)
+      : timers_(timers), timer_(timer), pipeline_(pipeline) {}
 
   // A snapshot has the size at its request, so no write beyond that may precede its markers.
   bool must_delay(const Request& request) const {
@@ -43,7 +43,6 @@ class SnapshotCoordinator {
   std::uint64_t size_bytes_ = kUnlimitedBytes;  // The snapshot's, until its markers are queued.
   TimerQueue& timers_;
   Timer& timer_;
-  Holders& holders_;
   RequestPipeline& pipeline_;
   SnapshotId snapshot_id_{};
   std::optional<wire::BarrierProgress> progress_;

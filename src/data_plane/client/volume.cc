@@ -31,12 +31,11 @@ using replication::Holder;
 LeasedVolume::LeasedVolume(EngineContext& context, const wire::Lease& lease,
                            const VolumeOptions& options, VolumeObserver& observer)
     : context_(context),
-      holders_(lease.stripes.size()),
       observer_(observer),
       holder_name_(lease.holder),
       timer_([this] { advance_state(); }),
       accounting_(context.timers, observer, lease.volume_id),
-      pipeline_(context, lease, options, holders_, accounting_),
+      pipeline_(context, lease, options, *this, accounting_),
       granted_sizes_bytes_(lease.stripes.size(), lease.size_bytes),
       report_{.volume_id = lease.volume_id} {
   if (!lease.stripes.front().attach_epoch) report_.attach_epoch = lease.lease_epoch;
@@ -45,25 +44,17 @@ LeasedVolume::LeasedVolume(EngineContext& context, const wire::Lease& lease,
   update_report();
 }
 
+void LeasedVolume::call_holders(void (Holder::*function)()) {
+  stripes_.visit_holders([function](std::uint32_t, Holder& holder) { (holder.*function)(); });
+}
+
 void LeasedVolume::start_lease(const wire::Lease& lease) {
   report_.lease_epoch = lease.lease_epoch;
   suspension_.reset();
   apply_settings(lease.stripes.front());
-  HolderObserver& holder_observer = *this;
-  for (std::size_t index = 0; index < lease.stripes.size(); ++index) {
-    const wire::StripeGrant& grant = lease.stripes[index];
+  for (const wire::StripeGrant& grant : lease.stripes)
     settings_revision_ = std::max(settings_revision_, grant.capability.issued_revision);
-    if (index == holders_.size()) {
-      holders_.emplace_back(context_.holders, holder_observer, pipeline_.service_counters,
-                            confirmations_, grant);
-      continue;
-    }
-    // The new holder has the old one's address, to which the pieces refer.
-    holders_[index].add_counters(earlier_counters_);
-    std::destroy_at(&holders_[index]);
-    std::construct_at(&holders_[index], context_.holders, holder_observer,
-                      pipeline_.service_counters, confirmations_, grant);
-  }
+  stripes_.start_lease(lease);
   is_exclusive_ = false;
   if (!lease.is_takeover) set_exclusive();
   snapshots_.start_lease(lease.stripes.front());
@@ -71,7 +62,7 @@ void LeasedVolume::start_lease(const wire::Lease& lease) {
 }
 
 void LeasedVolume::stop_lease(bool is_standby) {
-  for (Holder& holder : holders_) holder.stop();
+  call_holders(&Holder::stop);
   suspension_ = {holder_name_, is_standby};
   fencing_query_time_ = kNever;
   snapshots_.cancel_snapshot();
@@ -92,7 +83,7 @@ void LeasedVolume::resume(const wire::Lease& lease) {
   if (is_stopped()) return;
   stop_lease(/*is_standby=*/false);
   start_lease(lease);
-  pipeline_.resubmit_pieces();
+  stripes_.resubmit_pieces();
   update_report();
   on_stripe_change();
 }
@@ -128,25 +119,35 @@ void LeasedVolume::start_detach(Duration timeout) {
 HolderStatistics LeasedVolume::get_statistics() const {
   HolderStatistics statistics{accounting_.get_totals()};
   statistics.pending_request_count = pipeline_.get_request_count();
-  replication::HolderCounters counters = earlier_counters_;
-  for (const Holder& holder : holders_) holder.add_counters(counters);
+  stripes_.update_statuses();
+  replication::HolderCounters counters;
+  for (const StripeStatus& status : stripes_.get_statuses()) {
+    counters += status.counters;
+    statistics.is_report_delayed |= status.is_report_delayed;
+  }
   statistics.failover_count = counters.failover_count;
   statistics.hedged_read_count = counters.hedged_read_count;
   statistics.bypass_count = counters.bypass_count;
-  statistics.overlap_comparison_count = pipeline_.get_overlap_comparison_count();
-  statistics.is_report_delayed = std::ranges::any_of(holders_, &Holder::is_report_delayed);
+  statistics.overlap_comparison_count = stripes_.get_overlap_comparison_count();
+  statistics.helper_count = stripes_.get_helper_count();
   return statistics;
 }
 
 void LeasedVolume::update_grants(std::span<const wire::StripeGrant> grants) {
+  if (grants.empty()) return;
+  const auto is_of_lease = [this](const wire::StripeGrant& grant) {
+    return grant.capability.volume_id == report_.volume_id &&
+           grant.capability.lease_epoch == report_.lease_epoch &&
+           grant.capability.stripe_index < granted_sizes_bytes_.size();
+  };
+  stripes_.visit_holders([&](std::uint32_t stripe_index, Holder& holder) {
+    for (const wire::StripeGrant& grant : grants)
+      if (grant.capability.stripe_index == stripe_index && is_of_lease(grant))
+        holder.update_grant(grant);
+  });
   for (const wire::StripeGrant& grant : grants) {
+    if (!is_of_lease(grant)) continue;
     const wire::Capability& capability = grant.capability;
-    if (capability.volume_id != report_.volume_id ||
-        capability.lease_epoch != report_.lease_epoch ||
-        capability.stripe_index >= holders_.size()) {
-      continue;
-    }
-    holders_[capability.stripe_index].update_grant(grant);
     if (!is_stopped()) snapshots_.update_grant(grant);
     if (grant.volume_size_bytes > granted_sizes_bytes_[capability.stripe_index]) {
       granted_sizes_bytes_[capability.stripe_index] = grant.volume_size_bytes;
@@ -177,11 +178,12 @@ void LeasedVolume::fence() {
 
 void LeasedVolume::set_exclusive() {
   is_exclusive_ = true;
-  for (Holder& holder : holders_) holder.set_exclusive();
+  call_holders(&Holder::set_exclusive);
 }
 
 void LeasedVolume::advance_state() {
   if (is_stopped()) return;
+  stripes_.update_statuses();
   check_fencing();
   if (is_fenced_) {
     stop(VolumeState::kFenced, StatusCode::kFenced);
@@ -193,7 +195,8 @@ void LeasedVolume::advance_state() {
     step_lease();
   }
   if (state_ == VolumeState::kDetaching) continue_detach();
-  pipeline_.set_writes_blocked(std::ranges::any_of(holders_, &Holder::is_witness_full));
+  pipeline_.set_writes_blocked(
+      std::ranges::any_of(stripes_.get_statuses(), &StripeStatus::is_witness_full));
   const bool has_report_changed = update_report();
   const std::uint64_t size_bytes = std::ranges::min(granted_sizes_bytes_);
   const bool has_grown = size_bytes > pipeline_.get_size_bytes();
@@ -205,9 +208,9 @@ void LeasedVolume::advance_state() {
 
 // A later lease on behalf of this attachment is a repair's, and only interrupts the requests.
 void LeasedVolume::check_fencing() {
-  for (const Holder& holder : holders_) {
-    if (!holder.is_fenced()) continue;
-    is_fenced_ |= wire::get_attach_epoch(holder.get_fencing_view_id()) != report_.attach_epoch;
+  for (const StripeStatus& status : stripes_.get_statuses()) {
+    if (status.fencing_view_id == ViewId{}) continue;
+    is_fenced_ |= wire::get_attach_epoch(status.fencing_view_id) != report_.attach_epoch;
     if (!suspension_) stop_lease(/*is_standby=*/false);
   }
 }
@@ -216,7 +219,10 @@ void LeasedVolume::check_fencing() {
 void LeasedVolume::step_fencing_query() {
   const TimePoint now = context_.timers.get_time();
   if (now >= fencing_query_time_) {
-    holders_[fencing_query_count_++ % holders_.size()].query_promises();
+    const std::size_t queried_index = fencing_query_count_++ % granted_sizes_bytes_.size();
+    stripes_.visit_holders([&](std::uint32_t stripe_index, Holder& holder) {
+      if (stripe_index == queried_index) holder.query_promises();
+    });
     fencing_query_time_ = kNever;
   }
   fencing_query_time_ = std::min(fencing_query_time_, now + kFencingQueryInterval);
@@ -225,10 +231,10 @@ void LeasedVolume::step_fencing_query() {
 
 void LeasedVolume::step_lease() {
   // A previous holder can confirm its reads through any one stripe.
-  if (!is_exclusive_ && std::ranges::all_of(holders_, &Holder::has_promises)) set_exclusive();
+  if (!is_exclusive_ && is_true_for_all_stripes(&StripeStatus::has_promises)) set_exclusive();
   if (state_ == VolumeState::kAttaching) {
     pipeline_.discard_bursts();  // Some stripes serve before the last one has taken over.
-    if (std::ranges::all_of(holders_, &Holder::has_taken_over)) {
+    if (is_true_for_all_stripes(&StripeStatus::has_taken_over)) {
       state_ = VolumeState::kAttached;
       if (std::exchange(is_awaiting_takeover_, false)) handover_time_ = kNever;
       lease_request_time_ = kImmediately;
@@ -255,10 +261,10 @@ void LeasedVolume::continue_detach() {
   TimePoint deadline = detach_deadline_.value_or(now + detach_timeout_);
   if (pipeline_.is_idle() && !snapshots_.is_withholding() && !std::exchange(is_flushing_, true)) {
     deadline = std::min(deadline, suspension_ ? now : now + kFlushTimeout);
-    for (Holder& holder : holders_) holder.start_flush();
+    call_holders(&Holder::start_flush);
   }
   detach_deadline_ = deadline;
-  if (now < deadline && !std::ranges::all_of(holders_, &Holder::is_flushed)) {
+  if (now < deadline && !is_true_for_all_stripes(&StripeStatus::is_flushed)) {
     return context_.timers.schedule(timer_, deadline);
   }
   // If this holder's own wait has not ended, its predecessor may still read.
@@ -268,7 +274,7 @@ void LeasedVolume::continue_detach() {
 }
 
 void LeasedVolume::stop(VolumeState state, StatusCode code) {
-  for (Holder& holder : holders_) holder.stop();
+  call_holders(&Holder::stop);
   pipeline_.fail_requests(code);
   snapshots_.cancel_snapshot();
   accounting_.stop();
@@ -276,7 +282,7 @@ void LeasedVolume::stop(VolumeState state, StatusCode code) {
 }
 
 bool LeasedVolume::update_report() {
-  if (std::ranges::equal(report_.stripes, holders_, {}, {}, &Holder::get_report) &&
+  if (std::ranges::equal(report_.stripes, stripes_.get_statuses(), {}, {}, &StripeStatus::report) &&
       report_.is_exclusive == is_exclusive_ && report_.suspension == suspension_ &&
       report_.barrier_progress == snapshots_.get_progress()) {
     return false;
@@ -285,7 +291,8 @@ bool LeasedVolume::update_report() {
   report_.suspension = suspension_;
   report_.barrier_progress = snapshots_.get_progress();
   report_.stripes.clear();
-  for (const Holder& holder : holders_) report_.stripes.push_back(holder.get_report());
+  for (const StripeStatus& status : stripes_.get_statuses())
+    report_.stripes.push_back(status.report);
   ++report_.report_number;
   return true;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "data_plane/client/request_pipeline.h"
@@ -21,6 +22,9 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   void limit_reservation(std::uint64_t reservation_iops_max) override {
     pipeline_.limit_reservation(reservation_iops_max);
   }
+  void set_booked_helpers(std::span<const std::uint32_t> core_indexes) override {
+    pipeline_.get_balancer().set_booked_helpers(core_indexes);
+  }
   Duration get_p99_budget() const override { return accounting_.get_p99_budget(); }
   HolderStatistics get_statistics() const override;
   wire::LeaseReport get_report() const override { return report_; }
@@ -36,6 +40,10 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   bool is_stopped() const {
     return state_ == VolumeState::kDetached || state_ == VolumeState::kFenced;
   }
+  bool is_true_for_all_stripes(bool StripeStatus::*flag) const {
+    return std::ranges::all_of(stripes_.get_statuses(), flag);
+  }
+  void call_holders(void (replication::Holder::*function)());
   void start_lease(const wire::Lease& lease);
   void stop_lease(bool is_standby);
   void apply_settings(const wire::StripeGrant& grant);
@@ -59,22 +67,20 @@ class LeasedVolume final : public AttachedVolume, private replication::HolderObs
   // request stays with its client, and ends with it.
   bool is_awaiting_takeover_ = false;
   bool has_refused_request_ = false;  // In that time, and none was accepted since.
-  replication::VolumeConfirmations confirmations_;
-  Holders holders_;
   VolumeObserver& observer_;
-  SnapshotCoordinator snapshots_{context_.timers, timer_, holders_, pipeline_};
+  SnapshotCoordinator snapshots_{context_.timers, timer_, pipeline_};
 
   const std::string holder_name_;
   Timer timer_;
   VolumeAccounting accounting_;
   RequestPipeline pipeline_;
+  StripeSet& stripes_ = pipeline_.get_stripes();
 
   VolumeState notified_state_ = VolumeState::kAttaching;
   TimePoint handover_time_ = kImmediately;  // The earliest. kNever until step_handover sets it.
   TimePoint lease_request_time_ = kImmediately;  // The earliest.
   std::optional<wire::Suspension> suspension_;
-  replication::HolderCounters earlier_counters_;  // Under the attachment's earlier leases.
-  bool is_exclusive_ = false;                     // No previous holder can confirm a new read.
+  bool is_exclusive_ = false;  // No previous holder can confirm a new read.
   Revision settings_revision_{};
   std::vector<std::uint64_t> granted_sizes_bytes_;  // By stripe.
   Duration detach_timeout_{};

@@ -44,9 +44,8 @@ void VolumeAccounting::record_issue(RequestTimeline& timeline) const {
   timeline.times.own_cap = get_gate_wait() - timeline.arrival_gate_wait;
 }
 
-void VolumeAccounting::record_service(RequestTimeline& timeline,
-                                      const replication::StripeOperation& last_piece,
-                                      TimePoint view_start_time) {
+void VolumeAccounting::record_service(RequestTimeline& timeline, const PieceResult& last_piece) {
+  const TimePoint view_start_time = last_piece.view_start_time;
   const TimePoint now = timers_.get_time();
   RequestTimes& times = timeline.times;
   timeline.service_end_time = now;

@@ -7,7 +7,7 @@
 #include "common/base/histogram.h"
 #include "common/base/timer_queue.h"
 #include "data_plane/client/engine.h"
-#include "data_plane/replication/stripe_operation.h"
+#include "data_plane/client/piece_messages.h"
 
 namespace keel::client {
 
@@ -45,9 +45,8 @@ class VolumeAccounting {
   void record_arrival(RequestTimeline& timeline);
   // Its last slice has passed the submission gate.
   void record_issue(RequestTimeline& timeline) const;
-  // Its last piece has completed, in a view that has served I/O since `view_start_time`.
-  void record_service(RequestTimeline& timeline, const replication::StripeOperation& last_piece,
-                      TimePoint view_start_time);
+  // Its last piece has completed.
+  void record_service(RequestTimeline& timeline, const PieceResult& last_piece);
   // It has passed the completion gate.
   void record_completion(const Request& request, const RequestTimeline& timeline);
 

@@ -4,6 +4,7 @@
 
 #include "common/base/assert.h"
 #include "common/base/prefetch.h"
+#include "common/base/reconstruct.h"
 #include "data_plane/transport/connection_pool.h"
 
 namespace keel::replication {
@@ -62,25 +63,23 @@ bool suspects_network(const StripeGroup& group, Quorum best) {
 
 }  // namespace
 
-Holder::Holder(HolderContext& context, HolderObserver& observer,
-               const qos::ServiceCounters& counters, VolumeConfirmations& confirmations,
-               const wire::StripeGrant& grant)
-    : context_(context),
-      observer_(observer),
+Holder::Holder(const HolderBinding& binding, const wire::StripeGrant& grant)
+    : context_(&binding.context),
+      observer_(&binding.observer),
       timer_([this] { request_step(); }),
-      group_(context.connection_pool, *this, timer_, counters, grant),
+      group_(context_->connection_pool, *this, timer_, binding.counters, grant),
       repair_(group_),
       recovery_(group_, repair_),
-      bypass_(group_, context.buffer_pool, context.hedge_budget),
-      reads_(group_, repair_, confirmations, context.hedge_budget),
+      bypass_(group_, context_->buffer_pool, context_->hedge_budget),
+      reads_(group_, repair_, binding.confirmations, context_->hedge_budget),
       combined_reads_(group_, reads_),
       writes_(group_, recovery_, bypass_),
       snapshots_([this](StripeOperation& operation) { submit(operation); },
                  [this] { request_step(); }),
       witness_replacement_(group_),
-      takeover_(std::make_unique<Takeover>(group_, context.buffer_pool)),
+      takeover_(std::make_unique<Takeover>(group_, context_->buffer_pool)),
       rejoin_timeout_(kRejoinTimeoutMin) {
-  context.hedge_budget.add_stripe();
+  context_->hedge_budget.add_stripe();
   request_step();
 }
 
@@ -102,12 +101,12 @@ void Holder::submit(StripeOperation& operation) {
   } else {
     reads_.enqueue(operation);
   }
-  if (operation.is_conforming()) context_.hedge_budget.record_conforming_request();
+  if (operation.is_conforming()) context_->hedge_budget.record_conforming_request();
   priority_ = operation.priority;
   activity_time_ = group_.get_time();
   needs_step_ |= !group_.is_connected() || !writes_.has_sequences_left() ||
                  idle_failover_time_ != kNever || witness_replacement_.awaits_request();
-  link_once(context_.runnable, *this);
+  link_once(context_->runnable, *this);
 }
 
 void Holder::send_requests() {
@@ -133,10 +132,10 @@ void Holder::start_reads_without_view() {
   while (may_read() && !combined_reads_.is_active() && reads_.start_next()) continue;
 }
 
-void Holder::add_counters(HolderCounters& sum) const {
-  sum.failover_count += failover_count_;
-  sum.hedged_read_count += reads_.get_hedge_count();
-  sum.bypass_count += bypass_.get_start_count();
+HolderCounters Holder::get_counters() const {
+  HolderCounters counters{.hedged_read_count = reads_.get_hedge_count(),
+                          .bypass_count = bypass_.get_start_count()};
+  return counters += counters_;
 }
 
 void Holder::update_grant(const wire::StripeGrant& grant) {
@@ -173,7 +172,7 @@ void Holder::update_grant(const wire::StripeGrant& grant) {
   group_.set_grant(grant);
   // Only a read-only stripe changes its layout during a takeover.
   if (has_new_layout && takeover_) {
-    takeover_ = std::make_unique<Takeover>(group_, context_.buffer_pool);
+    takeover_ = std::make_unique<Takeover>(group_, context_->buffer_pool);
   } else if (has_new_layout) {
     // check_view would count this change as a failover.
     if (const std::optional<Quorum> best = group_.choose_quorum()) propose_view(*best);
@@ -192,6 +191,36 @@ void Holder::set_exclusive() {
 void Holder::start_flush() {
   is_flush_requested_ = true;
   is_flushed_ = report_.is_clean && !group_.is_connected();
+  request_step();
+}
+
+// Each of these jobs has requests in flight, or buffers of the core's pool.
+bool Holder::is_movable() const {
+  return is_serving() && !bypass_.is_active() && !repair_.is_running() &&
+         !combined_reads_.is_active() && recovery_.get_forward_target() == nullptr &&
+         !group_.get_grant().capability.has_candidate() && !is_flush_requested_;
+}
+
+bool Holder::try_leave_core() {
+  if (!is_movable() || !reads_.is_idle() || !writes_.is_idle()) return false;
+  needs_connection_ |= group_.is_connected();
+  group_.disconnect();
+  reads_.get_confirmer().unlink();
+  timer_.cancel();
+  unlink();
+  context_->hedge_budget.remove_stripe();
+  return true;
+}
+
+// The parts that are reconstructed are idle, and so have no state but their counters.
+void Holder::enter_core(const HolderBinding& binding) {
+  context_ = &binding.context;
+  observer_ = &binding.observer;
+  context_->hedge_budget.add_stripe();
+  counters_ = get_counters();
+  group_.enter_core(context_->connection_pool, binding.counters);
+  reconstruct_object(bypass_, group_, context_->buffer_pool, context_->hedge_budget);
+  reconstruct_object(reads_, group_, repair_, binding.confirmations, context_->hedge_budget);
   request_step();
 }
 
@@ -236,7 +265,7 @@ void Holder::break_view() {
 
 void Holder::request_step() {
   needs_step_ = true;
-  link_once(context_.runnable, *this);
+  link_once(context_->runnable, *this);
 }
 
 void Holder::run_step() {
@@ -272,7 +301,7 @@ void Holder::run_step() {
       !group_.filter_slots(group_.get_quorum().get_witnesses(), &MemberLink::is_full).empty() ||
       (combined_reads_.is_active() && full_member_id_);
   if (std::exchange(is_witness_full_, is_witness_full) != is_witness_full) {
-    observer_.on_stripe_change();
+    observer_->on_stripe_change();
   }
   update_report();
   check_idle();
@@ -329,7 +358,7 @@ void Holder::advance_takeover() {
   takeover_.reset();
   set_state(State::kViewBroken);
   writes_.adopt_writes(std::move(*writes));
-  observer_.on_stripe_change();
+  observer_->on_stripe_change();
 }
 
 void Holder::check_view() {
@@ -413,7 +442,7 @@ void Holder::bypass_member(std::uint32_t slot) {
     };
     if (std::ranges::any_of(quorum.get_slots(), is_late) ||
         (!view_change_ && !writes_.is_delayed_only_by(slot)) ||
-        !context_.hedge_budget.take_messages(
+        !context_->hedge_budget.take_messages(
             count_bypass_messages(group_.get_layout(), writes_.get_unsettled_count()))) {
       return group_.schedule_step(group_.get_time() + group_.get_link(slot).channel.get_timeout());
     }
@@ -426,7 +455,7 @@ void Holder::bypass_member(std::uint32_t slot) {
 }
 
 void Holder::record_failover() {
-  ++failover_count_;
+  ++counters_.failover_count;
   recovery_.handle_failover();
   report_delay_end_.reset();
 }
@@ -442,7 +471,7 @@ void Holder::propose_view(Quorum quorum) {
 }
 
 void Holder::enter_accepted_view() {
-  if (!group_.has_served()) observer_.on_stripe_change();
+  if (!group_.has_served()) observer_->on_stripe_change();
   group_.accept_view(view_change_->get_delta_base());
   set_state(State::kServing);
   combined_reads_.stop();
@@ -470,7 +499,7 @@ void Holder::check_idle() {
   if (is_flush_requested_) {
     if (!is_flushed_ && is_idle && flush_members()) {
       is_flushed_ = true;
-      observer_.on_stripe_change();
+      observer_->on_stripe_change();
     }
   } else if (group_.get_time() < idle_time) {
     group_.schedule_step(idle_time);
@@ -554,7 +583,7 @@ void Holder::update_report() {
     return group_.schedule_step(*report_delay_end_);
   if (report == report_) return;
   report_ = std::move(report);
-  observer_.on_stripe_change();
+  observer_->on_stripe_change();
 }
 
 void Holder::on_reply(MemberLink& link, const wire::Frame& frame) {
@@ -562,7 +591,7 @@ void Holder::on_reply(MemberLink& link, const wire::Frame& frame) {
   const wire::FrameHeader& header = frame.header;
   // The reply has returned credit.
   if (view_change_ || reads_.has_queued() || writes_.has_queued())
-    link_once(context_.runnable, *this);
+    link_once(context_->runnable, *this);
   if (ReadConfirmer::is_epoch_check(header))
     return reads_.get_confirmer().handle_reply(link, header);
   if (combined_reads_.handle_reply(link, frame)) return;
@@ -658,7 +687,7 @@ void Holder::on_reset(MemberLink& link) {
 void Holder::on_fenced(ViewId promised_view_id) {
   fencing_view_id_ = std::max(fencing_view_id_, promised_view_id);
   set_state(std::max(state_, State::kFenced));
-  observer_.on_stripe_change();
+  observer_->on_stripe_change();
 }
 
 }  // namespace keel::replication

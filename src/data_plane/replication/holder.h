@@ -26,6 +26,13 @@ struct HolderContext {
 };
 
 struct HolderCounters {
+  HolderCounters& operator+=(const HolderCounters& other) {
+    failover_count += other.failover_count;
+    hedged_read_count += other.hedged_read_count;
+    bypass_count += other.bypass_count;
+    return *this;
+  }
+
   std::uint64_t failover_count = 0;
   std::uint64_t hedged_read_count = 0;
   std::uint64_t bypass_count = 0;
@@ -40,14 +47,20 @@ class HolderObserver {
   virtual void on_stripe_change() = 0;
 };
 
+// What the holders of one volume on one core share.
+struct HolderBinding {
+  HolderContext& context;
+  HolderObserver& observer;
+  const qos::ServiceCounters& counters;
+  VolumeConfirmations& confirmations;
+};
+
 // The lease holder's side of one stripe, and the only proposer of its views. It fails over without
 // the control plane. docs/design/replication.md states the rules.
 class Holder final : public ListNode<Holder>, private LinkObserver {
  public:
-  // `counters` and `confirmations` are the volume's.
-  Holder(HolderContext& context, HolderObserver& observer, const qos::ServiceCounters& counters,
-         VolumeConfirmations& confirmations, const wire::StripeGrant& grant);
-  ~Holder() override { context_.hedge_budget.remove_stripe(); }
+  Holder(const HolderBinding& binding, const wire::StripeGrant& grant);
+  ~Holder() override { context_->hedge_budget.remove_stripe(); }
 
   // Each starts to load the next level of what an operation needs, and waits for the previous one.
   void prefetch_links() const;
@@ -64,7 +77,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void update_grant(const wire::StripeGrant& grant);
   const wire::StripeReport& get_report() const { return report_; }
   bool is_report_delayed() const { return report_delay_end_.has_value(); }
-  void add_counters(HolderCounters& sum) const;
+  HolderCounters get_counters() const;
   // Returns when reads or writes resumed after the last takeover, failover or rejoin.
   TimePoint get_view_start_time() const { return view_start_time_; }
   // Returns the round trip to a member of the quorum, without any queue.
@@ -89,6 +102,13 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   // Has the members settle their tails durably, so that the next holder has nothing to adopt.
   void start_flush();
   bool is_flushed() const { return is_flushed_; }
+
+  // Whether the holder serves an accepted view, and runs no recovery, repair, bypass or flush.
+  bool is_movable() const;
+  // Fails unless the holder is movable and has no operation. Otherwise it closes its channels, as
+  // an idle one does, and the next call must be enter_core, on the thread of any core.
+  [[nodiscard]] bool try_leave_core();
+  void enter_core(const HolderBinding& binding);
 
   // Closes the channels and forgets all operations, without completing them.
   void stop();
@@ -154,8 +174,9 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void handle_view_refusal(const MemberLink& link, const wire::FrameHeader& header);
   void enter_accepted_view();
 
-  HolderContext& context_;
-  HolderObserver& observer_;
+  // enter_core must rebind every member that refers to a core or to a HolderBinding.
+  HolderContext* context_;
+  HolderObserver* observer_;
   Timer timer_;
   StripeGroup group_;
   BlockRepair repair_;
@@ -186,7 +207,7 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   TimePoint inspection_time_;
   TimePoint idle_failover_time_ = kNever;  // kNever unless a failover is being postponed.
   Duration rejoin_timeout_;
-  std::uint64_t failover_count_ = 0;
+  HolderCounters counters_;  // Without those that the present reads_ and bypass_ have.
   wire::StripeReport report_;
   // After a bypass, report_ stays as it was until the stripe is clean again, or until this time.
   std::optional<TimePoint> report_delay_end_;

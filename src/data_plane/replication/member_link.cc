@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/reconstruct.h"
 #include "data_plane/transport/connection_pool.h"
 
 namespace keel::replication {
@@ -17,12 +18,19 @@ MemberLink::MemberLink(transport::ConnectionPool& pool, LinkObserver& observer,
                        LeaseEpoch lease_epoch, MemberId id)
     : member_id(id),
       channel(pool, *this),
-      timers_(pool.get_timers()),
+      timers_(&pool.get_timers()),
       observer_(observer),
       lease_epoch_(lease_epoch) {}
 
+void MemberLink::enter_core(transport::ConnectionPool& pool) {
+  reconstruct_object(channel, pool, static_cast<ChannelObserver&>(*this));
+  timers_ = &pool.get_timers();
+  // Each core numbers its reads by itself.
+  checked_read_count = confirmed_read_count = 0;
+}
+
 bool MemberLink::was_recently_slow() const {
-  return is_slow() || timers_.get_time() < last_slow_reply_time_ + kSlowRecurrenceTime;
+  return is_slow() || timers_->get_time() < last_slow_reply_time_ + kSlowRecurrenceTime;
 }
 
 wire::MemberProgress MemberLink::get_progress(Sequence settled_through) const {
@@ -71,7 +79,7 @@ void MemberLink::on_reset() {
 }
 
 void MemberLink::record_flags(wire::Flags flags) {
-  reply_time = timers_.get_time();
+  reply_time = timers_->get_time();
   reply_flags = flags;
   const bool reports_full = (flags & wire::kFlagFull) != 0;
   // Writes wait for a full witness.

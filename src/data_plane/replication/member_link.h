@@ -59,6 +59,8 @@ class MemberLink final : private transport::ChannelObserver {
   bool has_space_for(const Extent& extent) const;
   // Sets is_lost if the member had writes at its last open that one of `absences` has left out.
   void check_absences();
+  // Requires a closed channel. See Holder::enter_core.
+  void enter_core(transport::ConnectionPool& pool);
 
   const MemberId member_id;
   std::uint32_t slot = 0;
@@ -101,13 +103,13 @@ class MemberLink final : private transport::ChannelObserver {
   void on_reset() override;
   void on_health_change() override { observer_.on_link_change(); }
 
-  bool is_excluded() const { return is_lost || timers_.get_time() < retry_time; }
+  bool is_excluded() const { return is_lost || timers_->get_time() < retry_time; }
   bool has_left_quorum() const { return confirmed_.accepted_view_id < clean_view_id; }
   void record_flags(wire::Flags flags);
   void record_confirmation(const wire::Frame& frame);
   bool has_rolled_back(const wire::FrameHeader& header, const wire::MemberStatus& status) const;
 
-  const TimerQueue& timers_;
+  const TimerQueue* timers_;
   LinkObserver& observer_;
   const LeaseEpoch lease_epoch_;
   TimePoint last_slow_reply_time_ = kImmediately;

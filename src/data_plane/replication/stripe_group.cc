@@ -16,12 +16,12 @@ constexpr Duration kErrorPenalty = 100ms;
 
 StripeGroup::StripeGroup(transport::ConnectionPool& pool, LinkObserver& observer, Timer& timer,
                          const qos::ServiceCounters& counters, const wire::StripeGrant& grant)
-    : pool_(pool),
+    : pool_(&pool),
       failure_detector_(pool.get_failure_timeout()),
-      timers_(pool.get_timers()),
+      timers_(&pool.get_timers()),
       observer_(observer),
       timer_(timer),
-      counters_(counters),
+      counters_(&counters),
       view_id_(wire::make_first_view_id(grant.capability.lease_epoch, grant.attach_epoch)),
       quorum_(grant.capability.get_layout(), grant.capability.get_layout().get_replicas()),
       settled_through_(grant.capability.origin.sequence),
@@ -29,7 +29,7 @@ StripeGroup::StripeGroup(transport::ConnectionPool& pool, LinkObserver& observer
   set_grant(grant);
 }
 
-RandomEngine& StripeGroup::get_random() const { return pool_.get_random(); }
+RandomEngine& StripeGroup::get_random() const { return pool_->get_random(); }
 
 void StripeGroup::set_grant(const wire::StripeGrant& grant) {
   const QuorumLayout layout = grant.capability.get_layout();
@@ -51,7 +51,7 @@ void StripeGroup::set_grant(const wire::StripeGrant& grant) {
         old_links, [&](const auto& link) { return link && link->member_id == member_id; });
     links_[slot] = old_link != old_links.end()
                        ? std::move(*old_link)
-                       : std::make_unique<MemberLink>(pool_, observer_,
+                       : std::make_unique<MemberLink>(*pool_, observer_,
                                                       grant.capability.lease_epoch, member_id);
     links_[slot]->slot = slot;
     links_[slot]->is_witness = layout.is_witness(get_role_slot(*links_[slot]));
@@ -148,6 +148,16 @@ void StripeGroup::disconnect() {
   }
 }
 
+void StripeGroup::enter_core(transport::ConnectionPool& pool,
+                             const qos::ServiceCounters& counters) {
+  KEEL_ASSERT(!is_connected_);
+  pool_ = &pool;
+  timers_ = &pool.get_timers();
+  counters_ = &counters;
+  failure_detector_ = rpc::FailureDetector{pool.get_failure_timeout()};
+  for (const std::uint32_t slot : link_slots_) links_[slot]->enter_core(pool);
+}
+
 Quorum StripeGroup::make_quorum(SlotSet member_slots) const {
   const QuorumLayout layout = get_layout();
   SlotSet slots = Quorum{layout, member_slots}.is_clean() ? layout.get_replicas() : member_slots;
@@ -217,7 +227,7 @@ wire::FrameHeader StripeGroup::complete_header(wire::FrameHeader header) const {
   header.view_id = view_id_;
   header.settled_through = settled_through_;
   header.delta_base = delta_base_;
-  header.counters = counters_;
+  header.counters = *counters_;
   return header;
 }
 

@@ -30,9 +30,9 @@ class StripeGroup {
   StripeGroup(transport::ConnectionPool& pool, LinkObserver& observer, Timer& timer,
               const qos::ServiceCounters& counters, const wire::StripeGrant& grant);
 
-  TimePoint get_time() const { return timers_.get_time(); }
+  TimePoint get_time() const { return timers_->get_time(); }
   RandomEngine& get_random() const;
-  void schedule_step(TimePoint time) { timers_.schedule(timer_, time); }
+  void schedule_step(TimePoint time) { timers_->schedule(timer_, time); }
   void schedule_future_step(TimePoint time) {
     if (time > get_time()) schedule_step(time);
   }
@@ -75,6 +75,8 @@ class StripeGroup {
   bool is_connected() const { return is_connected_; }
   void connect();
   void disconnect();
+  // Requires !is_connected(). See Holder::enter_core.
+  void enter_core(transport::ConnectionPool& pool, const qos::ServiceCounters& counters);
 
   // Returns the slots of the members and of any candidate.
   SlotSet get_link_slots() const { return link_slots_; }
@@ -116,12 +118,12 @@ class StripeGroup {
   void abandon_view(QuorumLayout layout);
   bool is_majority_after_swap(Quorum option) const;
 
-  transport::ConnectionPool& pool_;
+  transport::ConnectionPool* pool_;
   rpc::FailureDetector failure_detector_;
-  TimerQueue& timers_;
+  TimerQueue* timers_;
   LinkObserver& observer_;
   Timer& timer_;
-  const qos::ServiceCounters& counters_;
+  const qos::ServiceCounters* counters_;
   std::array<std::unique_ptr<MemberLink>, kSlotCount> links_;
   SlotSet link_slots_;
   bool is_connected_ = false;

@@ -33,7 +33,7 @@ constexpr Duration kStandbyRefreshInterval = 700ms;
 std::vector<std::unique_ptr<Core>> start_cores(const AgentConfig& config) {
   const bool is_pinned = !config.cpus.empty();
   std::vector<std::unique_ptr<Core>> cores(is_pinned ? config.cpus.size() : config.core_count);
-  const auto group = std::make_shared<SendOffloadGroup>(cores.size());
+  const auto group = std::make_shared<client::CoreGroup>(cores.size());
   for (std::uint32_t index = 0; index < cores.size(); ++index) {
     cores[index] =
         std::make_unique<Core>(index, is_pinned ? std::optional{config.cpus[index]} : std::nullopt,

@@ -10,18 +10,19 @@
 namespace keel::agent {
 
 Core::Core(std::uint32_t index, std::optional<unsigned> cpu,
-           std::shared_ptr<SendOffloadGroup> group, Duration ping_timeout)
+           std::shared_ptr<client::CoreGroup> group, Duration ping_timeout)
     : index_(index),
       reactor_({.is_spinning = cpu.has_value()}),
-      send_offload_(reactor_, std::move(group), index, cpu.has_value()),
-      engine_(client::create_engine(send_offload_,
-                                    {.random_seed = absl::Uniform<std::uint64_t>(absl::BitGen{}),
-                                     .ping_timeout = ping_timeout,
-                                     .on_version_mismatch = api::log_version_mismatch})) {
-  send_offload_.set_scheduler(engine_->get_core_scheduler());
+      group_(std::move(group)),
+      engine_(client::create_engine(
+          reactor_, {.random_seed = absl::Uniform<std::uint64_t>(absl::BitGen{}),
+                     .ping_timeout = ping_timeout,
+                     .on_version_mismatch = api::log_version_mismatch,
+                     .core_group = group_->get_core_count() > 1 ? group_.get() : nullptr,
+                     .core_index = index,
+                     .wake = [this] { reactor_.wake(); }})) {
   reactor_.add_poller(*engine_);
   reactor_.add_poller(queue_poller_);
-  reactor_.add_poller(send_offload_);
   thread_ = reactor::start_thread(fmt::format("agent-{}", index), cpu, [this, cpu] {
     if (cpu) reactor::prefault_heap();
     reactor_.run_until_stopped();

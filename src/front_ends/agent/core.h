@@ -7,8 +7,8 @@
 #include <utility>
 
 #include "common/reactor/reactor.h"
+#include "data_plane/client/core_group.h"
 #include "data_plane/client/engine.h"
-#include "front_ends/agent/send_offload.h"
 #include "front_ends/exports/server.h"
 #include "front_ends/vhost/queue.h"
 
@@ -18,9 +18,9 @@ namespace keel::agent {
 class Core {
  public:
   // With a `cpu`, the thread is pinned and spins. Throws Error if a CPU is not available.
-  Core(std::uint32_t index, std::optional<unsigned> cpu, std::shared_ptr<SendOffloadGroup> group,
+  Core(std::uint32_t index, std::optional<unsigned> cpu, std::shared_ptr<client::CoreGroup> group,
        Duration ping_timeout);
-  // All volumes of the core must already be closed.
+  // All volumes of the group's cores must already be closed.
   ~Core();
 
   std::uint32_t get_index() const { return index_; }
@@ -36,12 +36,11 @@ class Core {
   exports::Server& get_server() { return server_; }
   vhost::QueuePoller& get_queue_poller() { return queue_poller_; }
   client::Engine& get_engine() { return *engine_; }
-  SendOffload& get_send_offload() { return send_offload_; }
 
  private:
   std::uint32_t index_;
   reactor::Reactor reactor_;
-  SendOffload send_offload_;
+  std::shared_ptr<client::CoreGroup> group_;
   std::unique_ptr<client::Engine> engine_;
   vhost::QueuePoller queue_poller_{reactor_};
   exports::Server server_{engine_->get_core_scheduler(), exports::ServerOptions{}};

@@ -140,7 +140,6 @@ std::span<const Snapshot> ExportedVolume::get_base_snapshots() const {
 }
 
 Status ExportedVolume::submit(Request& request) {
-  core_.get_send_offload().record_request();
   if (!held_volume_)
     return is_fenced() ? Status{StatusCode::kFenced} : Status{StatusCode::kBusy, kLeaseRetryDelay};
   if (status_.has_handed_over) status_.has_handed_over = false;

@@ -58,6 +58,7 @@ void LeaseSession::start_holding(const wire::Lease& lease) {
   if (!lease.is_standby) lease_epoch_ = lease.lease_epoch;
   tracker_ = std::make_unique<leases::LeaseTracker>(lease);
   attached_ = environment_.engine.attach(lease, environment_.volume_options, *this);
+  if (environment_.helper_count > 0) change_helpers();
   if (attach_attempt_count_ == 0) repeat_calls();
 }
 
@@ -135,6 +136,7 @@ void LeaseSession::submit(const RequestSpecification& specification, OutcomeHand
   // Submission order holds within one attachment. A read on the other attachment of a migration is
   // concurrent with the application's pending requests, so it has no position among them.
   const LeaseEpoch epoch = has_application_ ? lease_epoch_ : LeaseEpoch{};
+  if (environment_.helper_count > 0 && context_.random.draw_chance(0.05)) change_helpers();
   const auto entry = requests_.emplace(requests_.end());
   CheckedRequest& request = entry->emplace(
       context_, volume_, epoch, specification,
@@ -227,6 +229,16 @@ void LeaseSession::repeat_arrival(const api::BarrierArrival& arrival, Duration i
                                   }));
 }
 
+void LeaseSession::change_helpers() {
+  std::vector<std::uint32_t> core_indexes;
+  for (std::uint32_t core_index = 1; core_index <= environment_.helper_count; ++core_index)
+    if (context_.random.draw_chance(0.6)) core_indexes.push_back(core_index);
+  environment_.process.post(bind_weakly([this, core_indexes] {
+    context_.trace("{}: helpers [{}]", volume_.name, fmt::join(core_indexes, ", "));
+    attached_->set_booked_helpers(core_indexes);
+  }));
+}
+
 void LeaseSession::record_statistics_probes() {
   const client::HolderStatistics totals = attached_->get_statistics();
   const client::HolderStatistics previous = std::exchange(statistics_, totals);
@@ -236,6 +248,7 @@ void LeaseSession::record_statistics_probes() {
   record_probes(Probe::kFailover, totals.failover_count - previous.failover_count);
   record_probes(Probe::kHedgedRead, totals.hedged_read_count - previous.hedged_read_count);
   record_probes(Probe::kBypass, totals.bypass_count - previous.bypass_count);
+  record_probes(Probe::kHelpersChanged, totals.helper_count != previous.helper_count ? 1 : 0);
 }
 
 void LeaseSession::request_report() {

@@ -19,6 +19,7 @@ struct ClientEnvironment {
   client::Engine& engine;
   client::VolumeOptions volume_options;
   Duration report_interval;
+  std::uint32_t helper_count;
 };
 
 // One attachment or repair, from the request to the release. It does the job of
@@ -85,6 +86,8 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
   void repeat_calls();
   // Repeats arrival_ at growing intervals, until the holder has left that stage.
   void repeat_arrival(const api::BarrierArrival& arrival, Duration interval);
+  // Soon moves the stripes to a random set of the process's cores.
+  void change_helpers();
   void record_statistics_probes();
   void check_outcome(const RequestSpecification& specification, StatusCode code);
 

@@ -69,6 +69,7 @@ namespace keel::simulation {
   X(kFailover, "failover")                                                         \
   X(kHedgedRead, "hedged read")                                                    \
   X(kBypass, "bypass of a stalled replica")                                        \
+  X(kHelpersChanged, "volume changed its number of helper cores")                  \
   X(kFenced, "holder fenced")                                                      \
   X(kReleased, "lease released without a wait for the next holder")                \
   X(kWriteAcknowledged, "write or trim acknowledged")                              \

@@ -1,10 +1,18 @@
 #include "simulation/cluster/simulated_client.h"
 
+#include <list>
+
+#include "simulation/cluster/helper_core.h"
+
 namespace keel::simulation {
 namespace {
 
-client::EngineOptions draw_seed(client::EngineOptions options, Random& random) {
+client::EngineOptions make_core_options(client::EngineOptions options, Random& random,
+                                        client::CoreGroup& group, std::uint32_t core_index) {
   options.random_seed = random.draw();
+  if (group.get_core_count() > 1) options.core_group = &group;
+  options.core_index = core_index;
+  options.wake = [] {};  // A process asks its pollers for their deadlines after each step.
   return options;
 }
 
@@ -15,17 +23,35 @@ struct SimulatedClient::ClientProcess {
                 const ClientOptions& options)
       : process(context.loop, context.draw_clock()),
         interface(context.network, host),
-        engine(client::create_engine(interface, draw_seed(options.engine, context.random))),
-        environment{context,        control_plane,          host, process, *engine,
-                    options.volume, options.report_interval} {
+        core_group(1 + options.helper_count, client::CoreGroup::Threading::kSingleThread),
+        engine(client::create_engine(
+            interface, make_core_options(options.engine, context.random, core_group, 0))),
+        environment{context,
+                    control_plane,
+                    host,
+                    process,
+                    *engine,
+                    options.volume,
+                    options.report_interval,
+                    options.helper_count} {
     process.add_poller(interface);
     process.add_poller(*engine);
-    interface.handle_reset = [this] { engine->reset_connections(); };
+    for (std::uint32_t core_index = 1; core_index <= options.helper_count; ++core_index) {
+      process.add_poller(helpers.emplace_back(
+          context.random, process, interface,
+          make_core_options(options.engine, context.random, core_group, core_index)));
+    }
+    interface.handle_reset = [this] {
+      engine->reset_connections();
+      for (const HelperCore& helper : helpers) helper.get_engine().reset_connections();
+    };
   }
 
   Process process;
   NetworkInterface interface;
+  client::CoreGroup core_group;
   std::unique_ptr<client::Engine> engine;
+  std::list<HelperCore> helpers;
   ClientEnvironment environment;
 };
 

@@ -12,9 +12,10 @@ struct ClientOptions {
   client::EngineOptions engine;
   client::VolumeOptions volume;
   Duration report_interval = 500ms;
+  std::uint32_t helper_count = 0;  // The cores among which the stripes move at random.
 };
 
-// A compute host with one client engine. Call it only between steps of the loop.
+// A compute host whose volumes share one home core. Call it only between steps of the loop.
 class SimulatedClient {
  public:
   SimulatedClient(Context& context, ControlPlane& control_plane, HostId host,

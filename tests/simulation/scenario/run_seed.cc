@@ -246,6 +246,7 @@ RunResult run_seed(std::uint64_t seed, TraceSink trace_sink, CopyMode mode) {
   Scenario scenario = draw_scenario(context.random, mode);
   // With the default, stores of this size would use no journal.
   if (seed % 4 != 0) scenario.cluster.node.store.journal_threshold = 1;
+  if (seed % 3 == 0) scenario.cluster.client.helper_count = 3;
   context.clock_drift_ppm = scenario.clock_drift_ppm;
   context.network.set_options(scenario.network);
   const ClusterOptions& cluster = scenario.cluster;

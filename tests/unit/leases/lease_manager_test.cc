@@ -26,6 +26,7 @@ struct FakeVolume final : client::AttachedVolume {
   Status submit(Request& /*request*/) override { return {StatusCode::kBusy}; }
   void start_detach(Duration /*timeout*/) override { change_state(VolumeState::kDetaching); }
   void limit_reservation(std::uint64_t /*reservation_iops_max*/) override {}
+  void set_booked_helpers(std::span<const std::uint32_t> /*core_indexes*/) override {}
   VolumeState get_state() const override { return state; }
   std::uint64_t get_size_bytes() const override { return 0; }
   Duration get_p99_budget() const override { return {}; }
