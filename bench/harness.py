@@ -9,12 +9,13 @@ import json
 import os
 import shutil
 import signal
+import statistics
 import subprocess
 import sys
 import tempfile
 import time
 import tomllib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -71,6 +72,13 @@ class Figure:
 
 def format_number(value: float) -> str:
     return f"{value:,.0f}" if abs(value) >= 100 else f"{value:.4g}"
+
+
+def summarize_rounds(label: str, name: str, values: Iterable[float], **bounds: float) -> Figure:
+    """The figure is the median, and its name lists the value of each round."""
+    values = list(values)
+    return Figure(label, f"{name}: {', '.join(map(harness.format_number, values))}",
+                  statistics.median(values), **bounds)
 
 
 def format_toml_value(value: Any) -> str:

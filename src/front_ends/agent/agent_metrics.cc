@@ -45,6 +45,8 @@ void add_volume_metrics(MetricSet& metrics, const VolumeSample& volume) {
                       statistics.bypass_count, labels);
   metrics.add_gauge("keel_volume_pending_requests", "Incomplete requests.",
                     statistics.pending_request_count, labels);
+  metrics.add_gauge("keel_volume_helper_cores", "Other agent cores that run its stripes.",
+                    statistics.helper_count, labels);
   metrics.add_gauge("keel_volume_reservation_iops", "The IOPS floor.", volume.qos.reservation_iops,
                     labels);
   metrics.add_gauge("keel_volume_limit_iops", "The IOPS cap.", volume.qos.limit_iops, labels);

@@ -30,6 +30,7 @@ std::size_t get_data_bytes(const Request& request) {
 }  // namespace
 
 std::uint64_t DriverMemory::allocate(std::size_t size_bytes) {
+  const std::lock_guard lock(mutex_);
   const std::size_t size_class = get_size_class(size_bytes);
   std::vector<std::uint64_t>& free_list = free_lists_[size_class];
   if (free_list.empty()) {
@@ -46,7 +47,14 @@ std::uint64_t DriverMemory::allocate(std::size_t size_bytes) {
 }
 
 void DriverMemory::release(std::uint64_t address, std::size_t size_bytes) {
+  const std::lock_guard lock(mutex_);
   free_lists_[get_size_class(size_bytes)].push_back(address);
+}
+
+std::optional<std::uint64_t> DriverMemory::find_address(const std::byte* pointer) const {
+  const std::uint64_t address =
+      reinterpret_cast<std::uintptr_t>(pointer) - reinterpret_cast<std::uintptr_t>(get_pointer(0));
+  return address < kSizeBytes ? std::optional{address} : std::nullopt;
 }
 
 DriverQueue::DriverQueue(DriverMemory& memory, std::uint16_t size)
@@ -80,10 +88,17 @@ void DriverQueue::start_request(Request& request) {
   const std::size_t data_bytes = get_data_bytes(request);
   const std::size_t table_bytes =
       (2 + divide_rounding_up(data_bytes, segment_bytes)) * sizeof(vring_desc);
-  const Slot slot{.request = &request,
-                  .command_address = memory_.allocate(sizeof(Command) + table_bytes),
-                  .command_bytes = sizeof(Command) + table_bytes,
-                  .data_address = memory_.allocate(data_bytes)};
+  const std::uint16_t head = free_heads_.back();
+  Slot& slot = slots_[head];
+  if (const std::size_t command_bytes = sizeof(Command) + table_bytes;
+      slot.command_bytes < command_bytes) {
+    if (slot.command_bytes > 0) memory_.release(slot.command_address, slot.command_bytes);
+    slot.command_address = memory_.allocate(command_bytes);
+    slot.command_bytes = command_bytes;
+  }
+  const std::optional<std::uint64_t> shared_address = memory_.find_address(request.data);
+  slot.data_address = shared_address ? *shared_address : memory_.allocate(data_bytes);
+  slot.request = &request;
 
   Command command{
       .header = {.type = VIRTIO_BLK_T_IN, .sector = request.offset_bytes / kSectorBytes},
@@ -91,7 +106,8 @@ void DriverQueue::start_request(Request& request) {
   std::uint32_t header_bytes = sizeof(command.header);
   if (request.operation == Operation::kWrite) {
     command.header.type = VIRTIO_BLK_T_OUT;
-    std::memcpy(memory_.get_pointer(slot.data_address), request.data, data_bytes);
+    if (!shared_address)
+      std::memcpy(memory_.get_pointer(slot.data_address), request.data, data_bytes);
   } else if (request.operation == Operation::kTrim) {
     command.header.type = VIRTIO_BLK_T_WRITE_ZEROES;
     command.range = {.sector = command.header.sector,
@@ -116,9 +132,7 @@ void DriverQueue::start_request(Request& request) {
   }
   add_descriptor(slot.command_address + offsetof(Command, status), 1, VRING_DESC_F_WRITE);
 
-  const std::uint16_t head = free_heads_.back();
   free_heads_.pop_back();
-  slots_[head] = slot;
   memory_.get_pointer<vring_desc>(table_address_)[head] = {
       indirect_address, static_cast<std::uint32_t>(table_bytes), VRING_DESC_F_INDIRECT, 0};
   available_.ring[available_index_++ & (size_ - 1)] = head;
@@ -146,13 +160,14 @@ bool DriverQueue::run_completions() {
 }
 
 void DriverQueue::finish_request(std::uint16_t head) {
-  const Slot slot = std::exchange(slots_[head], {});
-  Request& request = *slot.request;
+  Slot& slot = slots_[head];
+  Request& request = *std::exchange(slot.request, nullptr);
   const bool is_ok = memory_.get_pointer<Command>(slot.command_address)->status == VIRTIO_BLK_S_OK;
-  if (is_ok && request.operation == Operation::kRead)
-    std::memcpy(request.data, memory_.get_pointer(slot.data_address), request.length_bytes);
-  memory_.release(slot.command_address, slot.command_bytes);
-  memory_.release(slot.data_address, get_data_bytes(request));
+  if (!memory_.find_address(request.data)) {
+    if (is_ok && request.operation == Operation::kRead)
+      std::memcpy(request.data, memory_.get_pointer(slot.data_address), request.length_bytes);
+    memory_.release(slot.data_address, get_data_bytes(request));
+  }
   free_heads_.push_back(head);
   if (!waiting_requests_.empty()) {
     start_request(*waiting_requests_.front());

@@ -2,14 +2,17 @@
 
 #include <array>
 #include <deque>
+#include <mutex>
+#include <optional>
 #include <vector>
 
+#include "common/base/prefetch.h"
 #include "front_ends/vhost/shared_memory.h"
 #include "keel/request.h"
 
 namespace keel::vhost {
 
-// The memory of a FrontEnd's guest. An address is an offset in its file.
+// The memory of a FrontEnd's guest. An address is an offset in its file. Thread-safe.
 class DriverMemory {
  public:
   static constexpr std::uint64_t kSizeBytes = std::uint64_t{1} << 30;
@@ -20,6 +23,8 @@ class DriverMemory {
   std::uint64_t allocate(std::size_t size_bytes);
   void release(std::uint64_t address, std::size_t size_bytes);
 
+  // Returns nothing unless `pointer` is in this memory.
+  std::optional<std::uint64_t> find_address(const std::byte* pointer) const;
   template <typename T = std::byte>
   T* get_pointer(std::uint64_t address) const {
     return reinterpret_cast<T*>(&mapping_.get_bytes()[address]);
@@ -28,14 +33,15 @@ class DriverMemory {
  private:
   reactor::FileDescriptor file_ = create_memory_file("keel-guest", kSizeBytes);
   Mapping mapping_{file_, {kSizeBytes}};
+  std::mutex mutex_;
   std::uint64_t used_bytes_ = 1;  // Address 0 means that a ring is not set up.
   std::array<std::vector<std::uint64_t>, 64> free_lists_;  // By the logarithm of the size.
 };
 
 // The guest's side of a split virtqueue. Like Linux's virtio-blk driver, it gives each request an
-// indirect table, and kicks once for a batch unless the device has disabled kicks. Unlike a guest,
-// it must copy the data to or from the shared memory.
-class DriverQueue {
+// indirect table, and kicks once for a batch unless the device has disabled kicks. It copies
+// the data of a request to or from the shared memory, unless it is there already.
+class alignas(kCacheLineBytes) DriverQueue {
  public:
   DriverQueue(DriverMemory& memory, std::uint16_t size);
 
@@ -63,6 +69,7 @@ class DriverQueue {
     virtio_blk_discard_write_zeroes range;
     std::uint8_t status;
   };
+  // It keeps its command's allocation for the next request.
   struct Slot {
     Request* request = nullptr;
     std::uint64_t command_address = 0;
