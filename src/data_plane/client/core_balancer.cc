@@ -29,7 +29,7 @@ constexpr Duration kPauseTimeout = 50ms;
 constexpr Duration kPausePollInterval = 50us;
 constexpr Duration kMoveRetryDelayMax = 2s;
 
-// With one helper, the home keeps every third stripe. With more, the export and the pipeline are
+// With one helper that is not booked, the home keeps every third stripe. With more, the export and the pipeline are
 // enough for it.
 constexpr std::uint32_t kHomeStripeInterval = 3;
 
@@ -147,7 +147,7 @@ void CoreBalancer::set_helper_count(std::size_t helper_count) {
 std::vector<std::uint32_t> CoreBalancer::assign_stripes() const {
   std::vector<std::uint32_t> core_indexes(stripes_.get_layout().stripe_count, context_.core_index);
   for (std::uint32_t index = 0; index < core_indexes.size() && !helpers_.empty(); ++index)
-    if (helpers_.size() > 1 || (index + 1) % kHomeStripeInterval != 0)
+    if (helpers_.size() > 1 || booked_count_ > 0 || (index + 1) % kHomeStripeInterval != 0)
       core_indexes[index] = helpers_[index % helpers_.size()];
   return core_indexes;
 }

@@ -112,9 +112,9 @@ void Attachment::wait_until_attached(Duration timeout) const {
   if (completion.valid()) completion.wait_for(timeout);
 }
 
-std::optional<CoreShare> Attachment::get_core_share() const {
+CoreShares Attachment::get_core_shares() const {
   return core_.run_function(
-      [this] { return volume_ ? std::optional{volume_->get_core_share()} : std::nullopt; });
+      [this] { return volume_ ? volume_->get_core_shares() : CoreShares{}; });
 }
 
 std::optional<VolumeSample> Attachment::get_sample() const {

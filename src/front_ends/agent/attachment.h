@@ -55,7 +55,7 @@ class Attachment {
   void close();
 
   // All return nothing after close().
-  std::optional<CoreShare> get_core_share() const;
+  CoreShares get_core_shares() const;
   std::optional<VolumeSample> get_sample() const;
   std::optional<AttachmentInfo> get_info() const;
   // Waits until the state is not kAttaching, the attachment is closed, or `timeout` has passed.

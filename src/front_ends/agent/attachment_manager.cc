@@ -180,13 +180,18 @@ void AttachmentManager::restore_attachments() {
   std::ranges::sort(records, std::greater{}, [&](const AttachmentRecord& record) {
     return std::pair{has_core(record), record.reservation_iops};
   });
+  std::vector<CoreBooking> bookings;
   for (AttachmentRecord& record : records) {
-    CoreBooking booking = admission_.restore_volume(
+    bookings.push_back(admission_.restore_volume(
         record.reservation_iops, record.protocol,
-        has_core(record) ? std::optional{record.core_index} : std::nullopt);
-    record.core_index = booking->get_core_index();
+        has_core(record) ? std::optional{record.core_index} : std::nullopt));
+    record.core_index = bookings.back()->get_core_index();
     record.core_count = cores_.size();
-    add_attachment(record, std::move(booking));
+  }
+  // Helpers take the cores that all homes leave. The lease will correct the stripe count.
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    bookings[index]->set_reservation(records[index].reservation_iops, kStripeCountMax);
+    add_attachment(records[index], std::move(bookings[index]));
   }
 }
 
@@ -458,7 +463,7 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
     check_former_clients(volume_name, *volume->lineage_id, options);
   CoreBooking booking =
       admission_.admit_volume(volume ? volume->qos.reservation_iops : 0, options.protocol,
-                              previous ? previous->get_core_share() : std::nullopt);
+                              volume ? volume->stripe_count : 1, previous ? previous->get_core_shares() : CoreShares{});
   // Otherwise a restart could give the new lease to the old export and its clients.
   if (previous != nullptr && !is_continued) previous->mark_superseded(state_store_);
   const wire::Lease lease = lease_client_.acquire_lease(volume_name, volume_id, options);

@@ -77,6 +77,7 @@ ExportedVolume::ExportedVolume(Core& core, CoreBooking booking, const Attachment
 }
 
 void ExportedVolume::hold_lease(leases::LeaseManager& lease_manager, const wire::Lease& lease) {
+  stripe_count_ = lease.stripes.size();
   held_volume_.emplace(lease_manager, core_.get_reactor(), core_.get_engine(), lease,
                        client::VolumeOptions{}, [this] { handle_lease_change(); });
   held_volume_->set_report_condition([this] { return may_report(); });
@@ -194,14 +195,15 @@ void ExportedVolume::handle_lease_change() {
   log_failovers();
 }
 
-// The part of a raised reservation that does not fit the core competes by weight until it does.
+// The part of a raised reservation that does not fit the cores competes by weight until it does.
 void ExportedVolume::book_reservation() {
   qos::Settings settings = held_volume_->get_qos();
   const std::uint64_t reservation_iops = is_fenced() ? 0 : settings.reservation_iops;
-  settings.reservation_iops = booking_->set_reservation(reservation_iops);
+  settings.reservation_iops = booking_->set_reservation(reservation_iops, stripe_count_);
   if (!is_fenced()) status_.reservation_iops = settings.reservation_iops;
   export_->set_qos(settings, held_volume_->get_p99_budget());
   held_volume_->limit_reservation(settings.reservation_iops);
+  held_volume_->set_booked_helpers(booking_->list_helpers());
   const std::uint64_t unbooked_iops = reservation_iops - settings.reservation_iops;
   if (std::exchange(unbooked_iops_, unbooked_iops) != unbooked_iops && !is_fenced())
     event_log_.log_booking(info_, reservation_iops, settings.reservation_iops);

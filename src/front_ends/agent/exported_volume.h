@@ -69,7 +69,7 @@ class ExportedVolume final : private exports::Volume {
   void allow_stale_memory();
   AttachmentInfo get_info() const;
   VolumeSample get_sample() const;
-  CoreShare get_core_share() const { return booking_->get_share(); }
+  CoreShares get_core_shares() const { return booking_->get_shares(); }
 
   // Becomes ready when the state leaves kAttaching, or this object is destroyed.
   std::shared_future<void> get_attach_completion() const { return attach_completion_; }
@@ -101,6 +101,7 @@ class ExportedVolume final : private exports::Volume {
   WakeSignal& save_signal_;
   SharedStatus& status_;
   std::uint64_t recorded_size_bytes_;
+  std::uint32_t stripe_count_ = 0;  // Of the lease.
   std::uint64_t standby_count_ = 0;  // How often the state has become kStandby.
   bool is_size_current_ = false;
   bool is_standby_source_ = false;  // At the last change of the lease.
@@ -112,7 +113,7 @@ class ExportedVolume final : private exports::Volume {
   std::vector<Snapshot> recorded_base_snapshots_;
   AttachmentInfo info_;
   TimePoint next_failover_log_time_;
-  std::uint64_t unbooked_iops_ = 0;  // The part of the reservation for which the core has no room.
+  std::uint64_t unbooked_iops_ = 0;  // The part of the reservation for which no core has room.
   Timer booking_timer_{[this] { book_reservation(); }};
   std::promise<void> attach_promise_;
   std::shared_future<void> attach_completion_{attach_promise_.get_future()};
