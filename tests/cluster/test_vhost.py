@@ -5,8 +5,6 @@ installation/test_database_guest.py has QEMU as the front end.
 
 import json
 import os
-import random
-import re
 import stat
 import tempfile
 from pathlib import Path
@@ -68,21 +66,6 @@ def test_export_returns_after_a_restart_and_nbd_reads_its_data(cluster, tmp_path
     assert not os.path.exists(socket_path)
     run_command("nbdcopy", cluster.attach_volume("disk"), tmp_path / "copy")
     assert bytes(4096) not in (tmp_path / "copy").read_bytes()
-
-
-@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="it needs a second CPU")
-def test_agent_with_an_idle_core_serves_through_a_node_failure(cluster, tmp_path):
-    cpu, idle_cpu = random.sample(sorted(os.sched_getaffinity(0)), 2)
-    path = cluster.get_config_path("agent")
-    path.write_text(re.sub(r"core_count = .*", "", path.read_text()))
-    cluster.reconfigure_process("agent", f"cpus = '{cpu},{idle_cpu}'")
-    cluster.create_volume("disk", "4MiB")
-    socket_path = cluster.attach_volume("disk", "--vhost")
-    # A core sends by itself for 500 ms after a conforming request.
-    scenario = SCENARIO.replace("300ms", "1s")
-    check_export(tmp_path, socket_path, scenario)
-    cluster.run_dev("kill", cluster.get_stripe_nodes("disk")[0])
-    check_export(tmp_path, socket_path, scenario)
 
 
 @pytest.mark.parametrize("first_flags, second_flags", [([], ["--vhost"]), (["--vhost"], [])])

@@ -21,14 +21,17 @@ inline bool is_small(const Request& request) {
 
 // An application request between its submission and its completion.
 struct PendingRequest : ListNode<PendingRequest> {
-  explicit PendingRequest(Request& submitted) : request(submitted) {}
+  PendingRequest(Request& submitted, std::uint32_t request_block_count)
+      : request(submitted), block_count(request_block_count) {}
 
+  bool is_issued() const { return issued_bytes == request.length_bytes; }
   // Whether the volume's p99 budget applies to it.
   bool is_budgeted() const { return is_conforming && is_small(request); }
 
   Request& request;
-  std::uint64_t issued_bytes = 0;  // The prefix that has been split into pieces.
-  std::uint32_t piece_count = 0;   // Of those, the incomplete ones.
+  const std::uint32_t block_count;  // Its 4 KiB equivalents.
+  std::uint64_t issued_bytes = 0;   // The prefix that has been split into pieces.
+  std::uint32_t piece_count = 0;    // Of those, the incomplete ones.
   StatusCode code = StatusCode::kOk;
   std::uint64_t backlog_block_count = 0;  // Of its volume, once it was accepted.
   std::uint64_t first_block_number = 0;   // Its volume had accepted this many blocks before.

@@ -1,11 +1,12 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
-#include "data_plane/client/backlog_limit.h"
 #include "data_plane/client/batching_slack.h"
+#include "data_plane/client/burst_window.h"
+#include "data_plane/client/completion_queue.h"
 #include "data_plane/client/core_balancer.h"
+#include "data_plane/client/request_admission.h"
 #include "data_plane/qos/arrival_curve.h"
 #include "data_plane/qos/cap_gate.h"
 
@@ -13,13 +14,15 @@ namespace keel::client {
 
 // The path of one volume's requests through the client:
 //
-//   queue -> submission gate -> the core's scheduler -> executors -> completion gate
+//   RequestAdmission -> RequestQueue -> submission gate -> the core's scheduler
+//                    -> StripeSet -> CompletionQueue
 //
-// The pipeline itself is the scheduler's request: it stands for the next slice of its first
-// request.
+// The pipeline cuts the first queued request into slices, and decides when each may proceed. It is
+// itself the scheduler's request, and stands for the next slice.
 class RequestPipeline final : public SliceSource,
                               public ListNode<RequestPipeline>,
-                              private PieceObserver {
+                              private PieceObserver,
+                              private CompletionObserver {
  public:
   RequestPipeline(EngineContext& context, const wire::Lease& lease, const VolumeOptions& options,
                   replication::HolderObserver& holder_observer, VolumeAccounting& accounting);
@@ -28,8 +31,8 @@ class RequestPipeline final : public SliceSource,
   StripeSet& get_stripes() { return stripes_; }
   CoreBalancer& get_balancer() { return balancer_; }
 
-  std::uint64_t get_size_bytes() const { return size_bytes_; }
-  void set_size_bytes(std::uint64_t size_bytes) { size_bytes_ = size_bytes; }
+  std::uint64_t get_size_bytes() const { return admission_.get_size_bytes(); }
+  void set_size_bytes(std::uint64_t size_bytes) { admission_.set_size_bytes(size_bytes); }
   void set_settings(const qos::Settings& settings);
   // See AttachedVolume::limit_reservation.
   void limit_reservation(std::uint64_t reservation_iops_max);
@@ -39,18 +42,19 @@ class RequestPipeline final : public SliceSource,
   // While writes wait for space indefinitely, other requests may overtake them.
   void set_writes_blocked(bool are_writes_blocked);
   // While this is set, requests are carried out, but only fail_requests completes any.
-  void set_completions_withheld(bool are_completions_withheld);
+  void set_completions_withheld(bool are_completions_withheld) {
+    completions_.set_withheld(are_completions_withheld);
+  }
 
   [[gnu::always_inline]] void prefetch() const {
     prefetch_hot_members(*this, stripes_);
     stripes_.prefetch();
   }
   Status submit(Request& request);
-  std::uint32_t get_request_count() const { return request_count_; }
-  bool is_idle() const { return request_count_ == 0; }
-  // Returns whether a request has waited longer than `timeout` for others than its own caps.
+  std::uint32_t get_request_count() const { return admission_.get_request_count(); }
+  bool is_idle() const { return get_request_count() == 0; }
   bool has_overdue_request(Duration timeout) const {
-    return !issued_.empty() && get_age(issued_.front()) > timeout;
+    return admission_.has_overdue_request(timeout);
   }
   // Schedules `timer` when the pipeline next becomes idle.
   void set_idle_timer(Timer& timer) { idle_timer_ = &timer; }
@@ -69,60 +73,31 @@ class RequestPipeline final : public SliceSource,
  private:
   void on_pieces_sent(std::uint32_t request_count, std::uint32_t sent_block_count) override;
   void on_piece_completion(PieceResult&& result) override;
+  void on_release(PendingRequest& pending) override;
 
   void prefetch_cold_state(const Request& request) const;
   // Returns the holder of the stripe at `offset_bytes`, or null if that runs on a helper.
   const replication::Holder* find_local_holder(std::uint64_t offset_bytes) const;
   void set_paused(bool is_paused);
   void apply_reservation();
-  bool is_valid(const Request& request) const;
-  const wire::BaseSnapshot* find_base_snapshot(const Request& request) const;
-  Status check_backlog(const Request& request, const BacklogLimit::Backlog& backlog) const;
-  // Returns the age of an issued request, without the time behind its own caps.
-  Duration get_age(const PendingRequest& pending) const;
-  // Returns the oldest request but for a few that are stuck, or null.
-  const PendingRequest* find_oldest_request() const;
-  BacklogLimit::Backlog get_backlog() const;
   void record_arrivals();
-  void update_burst();
-  void end_burst();
   bool has_filled_burst_window() const;
   bool has_filled_windows(unsigned window_count) const;
   bool prepare_next_slice();
-  bool move_to_front(PendingRequest& pending);
   bool overtake_blocked_writes();
-  void overtake_large_request();
   bool must_leave_room_for_small_requests() const;
-  void update_backlog_limit(const PieceResult& last_piece);
-  void schedule_merge_job();
-  Duration merge_listings();
-  void release_completions();
   void complete_request(PendingRequest& pending);
   void discard_pieces();
 
   EngineContext& context_;
   VolumeAccounting& accounting_;
-  const VolumeOptions options_;
   const StripeLayout layout_;
-  const bool is_read_only_;
-  const std::vector<wire::BaseSnapshot> base_snapshots_;
-  std::uint64_t size_bytes_;
+  const bool skips_pacing_;
 
-  IntrusiveList<PendingRequest, PendingRequest> queued_;  // Not yet split completely.
-  IntrusiveList<PendingRequest, PendingRequest> issued_;
-  IntrusiveList<PendingRequest, PendingRequest> merging_;  // Block status with all its listings.
-  IntrusiveList<PendingRequest, PendingRequest> gated_;    // Waiting for the completion gate.
-  std::uint32_t request_count_ = 0;
-  std::uint32_t queued_request_count_ = 0;
+  RequestQueue queued_;
+  RequestList issued_;  // Split completely, and with incomplete pieces.
   std::uint32_t issued_request_count_ = 0;
-  std::uint32_t queued_budgeted_count_ = 0;         // Of the requests that are small and conform.
-  TimePoint budgeted_arrival_time_ = kImmediately;  // Of the last such request.
-  std::uint32_t overtake_count_ = 0;                // Since a large request last issued a slice.
-  std::uint32_t budgeted_count_ = 0;  // Of the incomplete requests that are small and conform.
-  std::uint32_t bulk_count_ = 0;      // Of the incomplete requests that do not conform.
-  std::optional<qos::Priority> burst_priority_;  // Set during a burst. See qos::BurstTracker.
-  std::uint64_t queued_bytes_ = 0;
-  std::uint64_t backlog_block_count_ = 0;  // Of all incomplete requests.
+  BurstWindow burst_{context_.core};
 
   qos::Settings settings_;
   std::uint64_t reservation_iops_max_ = UINT64_MAX;
@@ -130,14 +105,11 @@ class RequestPipeline final : public SliceSource,
   qos::Flow flow_;
   qos::ArrivalCurve arrival_curve_;
   qos::Priority tier_priority_{};
-  BacklogLimit backlog_limit_{context_.stalls};
-  TimePoint slow_progress_end_ = kImmediately;  // Until then, no request counts as stuck.
+  RequestAdmission admission_;
   BatchingSlack slack_{layout_.stripe_count};
   std::uint16_t overhead_us_ = 0;  // See wire::FrameHeader::slack_us.
   bool is_scheduled_ = false;
   bool is_paused_ = false;  // While stripes move between cores.
-  bool are_writes_blocked_ = false;
-  bool are_completions_withheld_ = false;
 
   std::uint32_t active_block_count_ = 0;  // Of the incomplete pieces.
   // Of the pieces that have never been sent.
@@ -146,16 +118,13 @@ class RequestPipeline final : public SliceSource,
   Duration unreported_cost_{};        // Of the slices that balancer_ has yet to hear of.
   Duration uncharged_search_cost_{};  // The next slice pays for it.
 
-  qos::CapGate completion_gate_;
-  Duration excluded_stall_time_{};
   Timer* idle_timer_ = nullptr;
+  CompletionQueue completions_;
 
   // Of this member and the later ones, a lone request uses only the first bytes.
   StripeSet stripes_;
   CoreBalancer balancer_{context_, stripes_, [this](bool is_paused) { set_paused(is_paused); }};
   Timer submission_timer_{[this] { schedule_next_slice(); }};
-  Timer completion_timer_{[this] { release_completions(); }};
-  qos::Job merge_job_{[this] { return merge_listings(); }};
   Timer* mark_timer_ = nullptr;
   std::uint32_t marked_request_count_ = 0;
 };

@@ -33,6 +33,7 @@ class CoreAdmission {
     ~Booking();
 
     std::size_t get_core_index() const { return shares_.front().core_index; }
+    Protocol get_protocol() const { return protocol_; }
     std::vector<std::uint32_t> list_helpers() const;
     const CoreShares& get_shares() const { return shares_; }
     // Follows an update of the volume as far as the cores have room. Returns the booked part.

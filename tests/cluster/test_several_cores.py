@@ -1,0 +1,87 @@
+"""A volume whose reservation exceeds an agent core, so that its stripes run on other cores."""
+
+import re
+
+import nbd
+import pytest
+
+from checked_disk import CheckedDisk
+from harness import read_url, wait_until
+from test_agent_admission import set_core_capacity
+from test_vhost import SCENARIO, check_export
+
+CORE_CAPACITY_IOPS = 400
+
+
+@pytest.fixture(autouse=True)
+def configure_agent(cluster):
+    set_core_capacity(cluster, f"core_capacity_iops = {CORE_CAPACITY_IOPS}", core_count=4)
+
+
+def wait_for_helpers(cluster, helper_count):
+    def read_helper_counts():
+        metrics = read_url(f"http://{cluster.get_processes()['agent']['metrics_address']}/metrics")
+        return re.findall(r'keel_volume_helper_cores{.*volume="data".*} (\d+)', metrics)
+    wait_until(lambda: read_helper_counts() == [str(helper_count)],
+               f"the volume has {helper_count} helpers")
+
+
+@pytest.fixture
+def disk(cluster):
+    """The home core has only the NBD export."""
+    cluster.create_volume("data", "4MiB", stripes=4, reservation_iops=300)
+    disk = CheckedDisk(cluster.attach_volume("data"))
+    wait_for_helpers(cluster, 1)
+    disk.fill_volume()
+    return disk
+
+
+def test_guest_is_served_through_updates_a_restart_and_a_node_failure(cluster, tmp_path):
+    cluster.create_volume("data", "4MiB", stripes=6, reservation_iops=3 * CORE_CAPACITY_IOPS)
+    socket_path = cluster.attach_volume("data", "--vhost")
+    for helper_count in 3, 0, 2:
+        cluster.run_keel("volume", "update", "data",
+                         f"--reservation-iops={helper_count * CORE_CAPACITY_IOPS}")
+        check_export(tmp_path, socket_path, SCENARIO.replace("512KiB", "4KiB"))
+        wait_for_helpers(cluster, helper_count)
+    cluster.reconfigure_process("agent")
+    wait_for_helpers(cluster, 2)
+    cluster.run_dev("kill", cluster.get_stripe_nodes("data")[0])
+    check_export(tmp_path, socket_path)
+    cluster.detach_volume("data")
+
+
+def test_reservation_that_the_stripes_cannot_spread_is_refused(cluster):
+    cluster.create_volume("data", "4MiB", stripes=2, reservation_iops=801)
+    message = cluster.run_keel("volume", "attach", "data", "--vhost", expected_exit_code=1).stderr
+    assert "stripe_count=2 can reserve at most 800" in message
+
+
+def test_snapshot_resize_and_fencing(cluster, disk, run_on_second_host):
+    snapshot_data = bytearray(disk.expected_data)
+    cluster.run_keel("snapshot", "create", "data", "first")
+    disk.write_random_blocks(50)
+    cluster.run_keel("volume", "resize", "data", "--size=8MiB")
+    disk.connect(cluster.attach_volume("data"))
+    disk.expected_data += bytes(4 << 20)
+    disk.write_random_blocks(50)
+    disk.verify_volume()
+
+    snapshot = CheckedDisk(cluster.run_keel("snapshot", "attach", "data@first").stdout.strip())
+    snapshot.expected_data = snapshot_data
+    snapshot.verify_volume()
+
+    successor = CheckedDisk(run_on_second_host("volume", "attach", "data", "--force").stdout.strip())
+    successor.expected_data = disk.expected_data
+    with pytest.raises(nbd.Error):
+        disk.write_random_blocks(1)
+    successor.verify_volume()
+
+
+def test_lease_moves_between_hosts(disk, run_on_second_host):
+    destination = CheckedDisk(
+        run_on_second_host("volume", "attach", "data", "--standby").stdout.strip())
+    destination.expected_data, destination.generator = disk.expected_data, disk.generator
+    for user in [disk, destination] * 3:
+        user.verify_volume()
+        user.write_random_blocks(10)
