@@ -132,7 +132,7 @@ of its time; the [manual](../README.md#documentation) describes the present.
 - [The CSI driver](csi.md)
 - [The Cinder driver](cinder.md)
 - [One volume on several cores: dedicated network cores](network-cores.md)
-- [One volume on several cores: idle cores send](send-offload.md)
+- [One volume on several cores](several-cores.md), and before that [idle cores that send](send-offload.md)
 - [How much an NBD export may do in one iteration](nbd-slices.md)
 - [NBD over TCP with TLS](nbd-tls.md)
 - [The writes of a dead NBD client](dead-clients.md)

@@ -1,5 +1,7 @@
 # Idle cores send for a busy one
 
+[One volume on several cores](several-cores.md) has replaced this.
+
 **Problem.** One volume stayed below 400,000 IOPS and 2 GB/s. [Network cores](network-cores.md) came closer, but they were an
 option that took CPUs which could serve no volume.
 

@@ -21,7 +21,7 @@ def configure_agent(cluster):
 def wait_for_helpers(cluster, helper_count):
     def read_helper_counts():
         metrics = read_url(f"http://{cluster.get_processes()['agent']['metrics_address']}/metrics")
-        return re.findall(r'keel_volume_helper_cores{.*volume="data".*} (\d+)', metrics)
+        return re.findall(r"(?m)^keel_agent_helper_cores (\d+)", metrics)
     wait_until(lambda: read_helper_counts() == [str(helper_count)],
                f"the volume has {helper_count} helpers")
 

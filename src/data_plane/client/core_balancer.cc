@@ -29,8 +29,8 @@ constexpr Duration kPauseTimeout = 50ms;
 constexpr Duration kPausePollInterval = 50us;
 constexpr Duration kMoveRetryDelayMax = 2s;
 
-// With one helper that is not booked, the home keeps every third stripe. With more, the export and the pipeline are
-// enough for it.
+// With one helper that is not booked, the home keeps every third stripe. With more, the export and
+// the pipeline are enough for it.
 constexpr std::uint32_t kHomeStripeInterval = 3;
 
 }  // namespace

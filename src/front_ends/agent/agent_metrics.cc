@@ -45,8 +45,6 @@ void add_volume_metrics(MetricSet& metrics, const VolumeSample& volume) {
                       statistics.bypass_count, labels);
   metrics.add_gauge("keel_volume_pending_requests", "Incomplete requests.",
                     statistics.pending_request_count, labels);
-  metrics.add_gauge("keel_volume_helper_cores", "Other agent cores that run its stripes.",
-                    statistics.helper_count, labels);
   metrics.add_gauge("keel_volume_reservation_iops", "The IOPS floor.", volume.qos.reservation_iops,
                     labels);
   metrics.add_gauge("keel_volume_limit_iops", "The IOPS cap.", volume.qos.limit_iops, labels);
@@ -65,8 +63,13 @@ void add_agent_metrics(MetricSet& metrics, std::span<const VolumeSample> volumes
                       std::ranges::count(volumes, state, get_state),
                       add_label({}, "state", to_string(state)));
   }
-  for (const VolumeSample& volume : volumes)
+  std::uint64_t helper_count = 0;
+  for (const VolumeSample& volume : volumes) {
     if (get_state(volume) == kAttached) add_volume_metrics(metrics, volume);
+    helper_count += volume.statistics.helper_count;
+  }
+  metrics.add_gauge("keel_agent_helper_cores", "Cores that run stripes for another core's volume.",
+                    helper_count);
   for (std::size_t index = 0; index < networks.size(); ++index)
     add_network_metrics(metrics, networks[index],
                         {{"core", std::to_string(index)}, {"role", "client"}});

@@ -113,8 +113,7 @@ void Attachment::wait_until_attached(Duration timeout) const {
 }
 
 CoreShares Attachment::get_core_shares() const {
-  return core_.run_function(
-      [this] { return volume_ ? volume_->get_core_shares() : CoreShares{}; });
+  return core_.run_function([this] { return volume_ ? volume_->get_core_shares() : CoreShares{}; });
 }
 
 std::optional<VolumeSample> Attachment::get_sample() const {

@@ -461,9 +461,9 @@ std::shared_ptr<Attachment> AttachmentManager::ensure_attachment(const VolumeNam
   // After a rollback, the volume has the socket of another identifier.
   if (volume && volume->lineage_id && !is_continued)
     check_former_clients(volume_name, *volume->lineage_id, options);
-  CoreBooking booking =
-      admission_.admit_volume(volume ? volume->qos.reservation_iops : 0, options.protocol,
-                              volume ? volume->stripe_count : 1, previous ? previous->get_core_shares() : CoreShares{});
+  CoreBooking booking = admission_.admit_volume(
+      volume ? volume->qos.reservation_iops : 0, options.protocol,
+      volume ? volume->stripe_count : 1, previous ? previous->get_core_shares() : CoreShares{});
   // Otherwise a restart could give the new lease to the old export and its clients.
   if (previous != nullptr && !is_continued) previous->mark_superseded(state_store_);
   const wire::Lease lease = lease_client_.acquire_lease(volume_name, volume_id, options);

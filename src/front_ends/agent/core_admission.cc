@@ -103,8 +103,10 @@ CoreBooking CoreAdmission::admit_volume(std::uint64_t reservation_iops, Protocol
       required_iops <= capacity_iops_
           ? fmt::format("at most {} are free on a core",
                         get_free_iops(find_least_loaded_core(&Load::booked_iops), {}))
-          : fmt::format("that takes several cores, on which a volume with stripe_count={} can "
-                        "reserve at most {}", stripe_count, granted_iops_max);
+          : fmt::format(
+                "that takes several cores, on which a volume with stripe_count={} can "
+                "reserve at most {}",
+                stripe_count, granted_iops_max);
   throw Error(StatusCode::kInsufficientCapacity,
               fmt::format("this host has no room for reservation_iops={}, which needs {} IOPS of "
                           "an agent core through {}; with core_count={} and core_capacity_iops={}, "

@@ -101,7 +101,7 @@ class ExportedVolume final : private exports::Volume {
   WakeSignal& save_signal_;
   SharedStatus& status_;
   std::uint64_t recorded_size_bytes_;
-  std::uint32_t stripe_count_ = 0;  // Of the lease.
+  std::uint32_t stripe_count_ = 0;   // Of the lease.
   std::uint64_t standby_count_ = 0;  // How often the state has become kStandby.
   bool is_size_current_ = false;
   bool is_standby_source_ = false;  // At the last change of the lease.

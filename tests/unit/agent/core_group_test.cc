@@ -38,10 +38,11 @@ TEST(CoreGroupTest, TwoCoresMayCallEachOther) {
   std::array<reactor::Reactor, 2> reactors;
   std::array<std::unique_ptr<Engine>, 2> engines;
   for (const std::uint32_t index : {0, 1}) {
-    engines[index] = create_engine(reactors[index], {.preallocated_bytes = 0,
-                                                     .core_group = &group,
-                                                     .core_index = index,
-                                                     .wake = [&, index] { reactors[index].wake(); }});
+    engines[index] = create_engine(
+        reactors[index],
+        {.preallocated_bytes = 0, .core_group = &group, .core_index = index, .wake = [&, index] {
+           reactors[index].wake();
+         }});
     reactors[index].add_poller(*engines[index]);
   }
   std::array<std::jthread, 2> threads{std::jthread{[&] { reactors[0].run_until_stopped(); }},
