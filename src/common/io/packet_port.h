@@ -36,7 +36,7 @@ class PacketPort {
   // keep the result.
   virtual std::size_t get_packet_bytes_max(const Endpoint& destination) = 0;
 
-  // Returns a bounded batch of the packets that wait. It is valid until the next call.
+  // Returns a bounded batch of the packets that wait, valid until the next call or loop iteration.
   virtual std::span<const ReceivedPacket> receive_packets() = 0;
 
   // A hint: about `packet_count` packets for one destination follow. It holds until the next hint

@@ -26,27 +26,34 @@ Epoll::Epoll() : descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
 
 void Epoll::wait(Duration timeout, TimePoint recent_time) {
   std::size_t event_count = 0;
-  if (direct_watch_ != nullptr && direct_watch_->has_input_ && timeout == Duration::zero()) {
-    if (recent_time >= next_descriptor_poll_time_) {
-      event_count = read_events(1, {});
-      if (event_count == 0) next_descriptor_poll_time_ = recent_time + kDescriptorPollInterval;
-    }
-    events_[0] = {EPOLLIN, {.ptr = direct_watch_}};
-    undelivered_events_ =
-        std::span{events_}.first(1 + event_count).subspan(direct_watch_->has_input_() ? 0 : 1);
-    return;
-  }
-  if (direct_watch_ != nullptr) {
+  const bool has_input = direct_watch_ != nullptr && direct_watch_->has_input_();
+  if (has_input || (direct_watch_ != nullptr && timeout == Duration::zero())) {
+    if (has_input) events_[event_count++] = {EPOLLIN, {.ptr = direct_watch_}};
+    if (recent_time >= next_descriptor_poll_time_)
+      event_count += poll_descriptors(event_count, recent_time);
+  } else if (direct_watch_ != nullptr) {
     std::array descriptors{pollfd{descriptor_.get(), POLLIN},
                            pollfd{direct_watch_->descriptor_, POLLIN}};
     const timespec time = prepare_timeout(timeout);
     check_result(ppoll(descriptors.data(), descriptors.size(), &time, nullptr));
     if (descriptors[1].revents != 0) events_[event_count++] = {EPOLLIN, {.ptr = direct_watch_}};
-    if (descriptors[0].revents != 0) event_count += read_events(event_count, {});
+    if (descriptors[0].revents != 0) event_count += poll_descriptors(event_count, recent_time);
   } else {
     event_count = read_events(0, timeout);
   }
   undelivered_events_ = std::span{events_}.first(event_count);
+}
+
+std::size_t Epoll::poll_descriptors(std::size_t first_index, TimePoint recent_time) {
+  const std::size_t event_count = read_events(first_index, {});
+  if (event_count > 0) {
+    activity_end_ = recent_time + kActivityTimeout;
+    next_descriptor_poll_time_ = recent_time;
+  } else {
+    next_descriptor_poll_time_ =
+        recent_time + (recent_time < activity_end_ ? kActivePollInterval : kIdlePollInterval);
+  }
+  return event_count;
 }
 
 std::size_t Epoll::read_events(std::size_t first_index, Duration timeout) {

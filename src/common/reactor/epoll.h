@@ -17,7 +17,10 @@ class Watch;
 // An epoll instance, and the timers that its watches need.
 class Epoll {
  public:
-  static constexpr Duration kDescriptorPollInterval = 20us;
+  // See Watch::poll_directly. Descriptors are active for kActivityTimeout after an event.
+  static constexpr Duration kActivePollInterval = 20us;
+  static constexpr Duration kIdlePollInterval = 200us;
+  static constexpr Duration kActivityTimeout = 1s;
 
   Epoll();
 
@@ -36,7 +39,8 @@ class Epoll {
   // The kernel rotates its ready list, so more ready descriptors than this are served in turn.
   static constexpr std::size_t kEventCountMax = 256;
 
-  // Stores the events from events_[first_index] on, and returns their count.
+  // Both store the events from events_[first_index] on, and return their count.
+  std::size_t poll_descriptors(std::size_t first_index, TimePoint recent_time);
   std::size_t read_events(std::size_t first_index, Duration timeout);
 
   FileDescriptor descriptor_;
@@ -44,6 +48,7 @@ class Epoll {
   std::span<epoll_event> undelivered_events_;
   Watch* direct_watch_ = nullptr;
   TimePoint next_descriptor_poll_time_;
+  TimePoint activity_end_;
   TimerQueue timers_;
 };
 
@@ -65,10 +70,9 @@ class Watch {
   // of its senders, and each of its own sends, take the locks of the epoll instance. Returns false
   // if another watch already does so.
   //
-  // If `has_input` is set, a loop that does not block calls it instead of the kernel, and asks for
-  // the events of the other descriptors only every Epoll::kDescriptorPollInterval while there are
-  // none.
-  bool poll_directly(std::function<bool()> has_input = nullptr);
+  // Each iteration calls `has_input`. A loop that does not block then asks for the events of the
+  // other descriptors only at an interval, unless the last time had some.
+  bool poll_directly(std::function<bool()> has_input);
 
  private:
   friend class Epoll;

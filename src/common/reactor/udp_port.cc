@@ -48,7 +48,8 @@ class UdpPort final : public io::PacketPort {
 
   void set_observer(io::SocketObserver& observer) override {
     observer_ = &observer;
-    if (!is_server_ || !watch_.poll_directly()) watch_.set_events(EPOLLIN);
+    if (!is_server_ || !watch_.poll_directly([this] { return fill_batch(); }))
+      watch_.set_events(EPOLLIN);
   }
 
   std::size_t get_packet_bytes_max(const Endpoint& destination) override {
@@ -65,16 +66,8 @@ class UdpPort final : public io::PacketPort {
   }
 
   std::span<const io::ReceivedPacket> receive_packets() override {
-    packets_.clear();
-    const int count =
-        recvmmsg(descriptor_.get(), input_headers_.data(), input_count_max_, 0, nullptr);
-    std::size_t byte_count = 0;
-    for (int index = 0; index < count; ++index) {
-      byte_count += input_headers_[index].msg_len;
-      split_input(inputs_[index], input_headers_[index]);
-    }
-    if (byte_count > 0)
-      input_count_max_ = std::min(kBatchBytes * count / byte_count, kBatchPacketCount);
+    fill_batch();
+    has_unread_batch_ = false;
     return packets_;
   }
 
@@ -97,6 +90,23 @@ class UdpPort final : public io::PacketPort {
     SegmentSizeMessage control;
   };
 
+  // Returns whether packets_ has unread packets. A failing recvmmsg costs less than a ppoll, and
+  // one that succeeds replaces it.
+  bool fill_batch() {
+    if (has_unread_batch_) return true;
+    packets_.clear();
+    const int count =
+        recvmmsg(descriptor_.get(), input_headers_.data(), input_count_max_, 0, nullptr);
+    std::size_t byte_count = 0;
+    for (int index = 0; index < count; ++index) {
+      byte_count += input_headers_[index].msg_len;
+      split_input(inputs_[index], input_headers_[index]);
+    }
+    if (byte_count > 0)
+      input_count_max_ = std::min(kBatchBytes * count / byte_count, kBatchPacketCount);
+    return has_unread_batch_ = !packets_.empty();
+  }
+
   void split_input(const Input& input, mmsghdr& header) {
     MutableBytes rest{static_cast<std::byte*>(input.buffer.iov_base), header.msg_len};
     int segment_bytes = static_cast<int>(rest.size());
@@ -118,6 +128,7 @@ class UdpPort final : public io::PacketPort {
   const std::unique_ptr<std::byte[]> receive_buffers_ =
       std::make_unique_for_overwrite<std::byte[]>(kBatchPacketCount * kReceiveBufferBytes);
   std::vector<io::ReceivedPacket> packets_;
+  bool has_unread_batch_ = false;
   std::size_t input_count_max_ = kBatchPacketCount;
   UdpBatch batch_;
   std::array<mmsghdr, kBatchPacketCount> input_headers_{};

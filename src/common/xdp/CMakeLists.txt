@@ -1,4 +1,8 @@
 keel_add_library(xdp keel_reactor PkgConfig::xdp PkgConfig::bpf)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  # A prefetch for writing otherwise only reads. CPUs without the instruction ignore it.
+  set_source_files_properties(socket.cc PROPERTIES COMPILE_OPTIONS -mprfchw)
+endif()
 
 # program.cc embeds the object file. libbpf reads the maps' types from the BTF that -g adds.
 set(object ${CMAKE_CURRENT_BINARY_DIR}/redirect.bpf.o)

@@ -164,11 +164,15 @@ void write_headers(MutableBytes frame, const LinkEndpoint& source,
   header.source = htons(source.endpoint.port);
   header.dest = htons(destination.endpoint.port);
   header.len = htons(udp.size());
-  const std::uint16_t checksum =
-      ~fold_sum(sum_pseudo_header(source.endpoint, destination.endpoint, udp.size()) +
-                header.source + header.dest + header.len + sum_words(udp.subspan(sizeof header)));
-  header.check = checksum == 0 ? 0xffff : checksum;  // Zero would mean that there is none.
   store_object(udp, 0, header);
+}
+
+void write_udp_checksum(MutableBytes frame, const Endpoint& source, const Endpoint& destination) {
+  const MutableBytes udp = frame.subspan(get_headers_bytes(source) - sizeof(udphdr));
+  const std::uint16_t checksum =
+      ~fold_sum(sum_pseudo_header(source, destination, udp.size()) + sum_words(udp));
+  // Zero would mean that there is none.
+  store_object<std::uint16_t>(udp, offsetof(udphdr, check), checksum == 0 ? 0xffff : checksum);
 }
 
 }  // namespace keel::xdp

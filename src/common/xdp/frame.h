@@ -39,7 +39,10 @@ struct Datagram {
 std::optional<Datagram> parse_frame(MutableBytes frame, const Endpoint& destination);
 
 // Fills the first get_headers_bytes() bytes of `frame`, whose remainder is the payload. Both
-// endpoints must have the same IP version. The frame forbids fragmentation.
+// endpoints must have the same IP version. The frame forbids fragmentation, and has no UDP
+// checksum.
 void write_headers(MutableBytes frame, const LinkEndpoint& source, const LinkEndpoint& destination);
+// Call it at most once after write_headers. IPv6 requires it.
+void write_udp_checksum(MutableBytes frame, const Endpoint& source, const Endpoint& destination);
 
 }  // namespace keel::xdp

@@ -181,6 +181,11 @@ MutableBytes Socket::start_frame(std::size_t bytes_max) {
 void Socket::queue_frame(Bytes frame) {
   const std::uint16_t slot = free_slots_.back();
   free_slots_.pop_back();
+  if (!free_slots_.empty()) {
+    // The sender has read that slot last. These lines hold a packet without a block.
+    const std::byte* const next = &memory_[kFirstSlotOffset + free_slots_.back() * kSlotBytes];
+    for (const int offset : {0, 64, 128, 192}) __builtin_prefetch(next + offset, /*rw=*/1);
+  }
   std::uint64_t address = frame.data() - memory_.get();
   for (const std::uint64_t end = address + frame.size(); address < end;) {
     const std::uint32_t size = std::min(end - address, kChunkBytes - address % kChunkBytes);

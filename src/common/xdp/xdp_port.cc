@@ -106,6 +106,9 @@ class XdpPort final : public io::PacketPort, private io::SocketObserver {
       const MutableBytes frame = frame_.first(headers_bytes_ + byte_count);
       if (byte_count <= payload_bytes_max_) {
         write_headers(frame, local_, destination_);
+        // The transport's tag covers the payload, and a checksum would cost 3% of the core.
+        if (!local_.endpoint.is_ipv4())
+          write_udp_checksum(frame, local_.endpoint, destination_.endpoint);
         return socket_.queue_frame(frame);
       }
       std::memcpy(kernel_port_->start_packet(destination_.endpoint, byte_count).data(),

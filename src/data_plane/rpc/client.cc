@@ -29,11 +29,13 @@ Path Client::get_udp_path(const Endpoint& server) {
   return {port, server};
 }
 
-void Client::on_packet(const PacketHeader& header, MutableBytes packet, const Path& source) {
-  if (auto* const connection = find_connection(header.connection_id)) {
-    static_cast<ClientConnection*>(connection)->handle_packet(header, packet, source);
-  } else {
-    ++statistics_.unknown_connection_packet_count;
+void Client::on_packets(std::span<const IncomingPacket> packets) {
+  for (const auto& [header, bytes, source] : packets) {
+    if (auto* const connection = find_connection(header.connection_id)) {
+      static_cast<ClientConnection*>(connection)->handle_packet(header, bytes, source);
+    } else {
+      ++statistics_.unknown_connection_packet_count;
+    }
   }
 }
 

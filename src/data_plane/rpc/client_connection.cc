@@ -107,7 +107,8 @@ void ClientConnection::handle_packet(const PacketHeader& header, MutableBytes pa
     return;
   }
   if (header.type == PacketType::kUnknownConnection) return handle_unknown_connection(body);
-  const ReceiveResult result = receive_packet(header, packet, source);
+  sender_.prefetch_sent_message();
+  const ReceiveResult result = receive_packet(header, packet, source, open_packet(header, packet));
   if (result == ReceiveResult::kViolation) return disconnect();
   if (result != ReceiveResult::kAccepted) return;
   if (header.type == PacketType::kClose) return disconnect();

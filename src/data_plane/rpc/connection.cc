@@ -56,17 +56,24 @@ void Connection::end_session() {
   id_ = multiplexer_.add_connection(*this);
 }
 
-ReceiveResult Connection::receive_packet(const PacketHeader& header, MutableBytes packet,
-                                         const Path& source) {
-  Statistics& statistics = multiplexer_.statistics_;
-  sender_.prefetch_sent_message();
+std::optional<std::uint64_t> Connection::open_packet(const PacketHeader& header,
+                                                     MutableBytes packet) {
   const std::uint64_t number = expand_number(header.number, received_packets_.get_end());
   const Role peer_role = role_ == Role::kClient ? Role::kServer : Role::kClient;
-  if (packet.size() < sizeof(header) + sizeof(Tag) ||
-      !key_.open_packet(packet, peer_role, number)) {
+  if (packet.size() < sizeof(header) + sizeof(Tag) || !key_.open_packet(packet, peer_role, number))
+    return std::nullopt;
+  return number;
+}
+
+ReceiveResult Connection::receive_packet(const PacketHeader& header, Bytes packet,
+                                         const Path& source,
+                                         std::optional<std::uint64_t> opened_number) {
+  Statistics& statistics = multiplexer_.statistics_;
+  if (!opened_number) {
     ++statistics.forged_packet_count;
     return ReceiveResult::kForged;
   }
+  const std::uint64_t number = *opened_number;
   if (received_packets_.contains(number)) {
     ++statistics.replayed_packet_count;
     return ReceiveResult::kReplayed;

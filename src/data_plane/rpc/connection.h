@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "common/base/prefetch.h"
 #include "data_plane/rpc/multiplexer.h"
 #include "data_plane/rpc/replay_window.h"
@@ -44,8 +46,13 @@ class alignas(kCacheLineBytes) Connection : private MessageReceiver::Sink,
   // Drops all messages, and takes a new id, so that late packets find no connection.
   void end_session();
 
-  // Counts every result but kAccepted.
-  ReceiveResult receive_packet(const PacketHeader& header, MutableBytes packet, const Path& source);
+  // Authenticates and decrypts `packet`, and changes nothing else. Returns its whole number, or
+  // nothing if it is forged.
+  std::optional<std::uint64_t> open_packet(const PacketHeader& header, MutableBytes packet);
+  // `opened_number` is the result of open_packet in this session. Counts every result but
+  // kAccepted.
+  ReceiveResult receive_packet(const PacketHeader& header, Bytes packet, const Path& source,
+                               std::optional<std::uint64_t> opened_number);
   // The message waits for up to `slack`, which replaces that of `options`.
   MessageId send_message(HeadParts head, const Buffer& data, const SendOptions& options,
                          Duration slack);

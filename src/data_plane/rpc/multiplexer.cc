@@ -128,11 +128,19 @@ Duration Multiplexer::receive_packets(Port& port) {
   if (port.port.get() == &stream_port_)
     get_timers().schedule(sweep_timer_, get_time() + kSweepInterval);
 
-  // With hundreds of peers no connection is in the cache. This overlaps all their misses.
+  incoming_packets_.clear();
+  std::size_t byte_count = 0;
   std::size_t previous_index = kConnectionCountMax;
   for (const io::ReceivedPacket& packet : packets) {
+    byte_count += packet.bytes.size();
     PacketHeader header;
-    if (Bytes bytes = packet.bytes; !take_object(bytes, header)) continue;
+    if (Bytes bytes = packet.bytes;
+        !take_object(bytes, header) || header.packet_bytes != packet.bytes.size()) {
+      ++statistics_.truncated_packet_count;
+      continue;
+    }
+    incoming_packets_.push_back({header, packet.bytes, {port.port.get(), packet.source}});
+    // With hundreds of peers no connection is in the cache. This overlaps all their misses.
     const std::size_t index = header.connection_id % kConnectionCountMax;
     if (index != std::exchange(previous_index, index) && index < connections_.size() &&
         connections_[index] != nullptr) {
@@ -142,17 +150,7 @@ Duration Multiplexer::receive_packets(Port& port) {
   }
 
   is_in_job_ = true;
-  std::size_t byte_count = 0;
-  for (const io::ReceivedPacket& packet : packets) {
-    byte_count += packet.bytes.size();
-    PacketHeader header;
-    if (Bytes bytes = packet.bytes;
-        take_object(bytes, header) && header.packet_bytes == packet.bytes.size()) {
-      on_packet(header, packet.bytes, {port.port.get(), packet.source});
-    } else {
-      ++statistics_.truncated_packet_count;
-    }
-  }
+  on_packets(incoming_packets_);
   statistics_.received_packet_count += packets.size();
   return get_packet_cost(packets.size(), byte_count) + send_prompt_output();
 }

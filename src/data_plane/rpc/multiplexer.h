@@ -23,6 +23,13 @@ struct Path {
   Endpoint peer;
 };
 
+// A received packet, whose size is that in its header.
+struct IncomingPacket {
+  PacketHeader header;
+  MutableBytes bytes;
+  Path source;
+};
+
 // The tag of the lists of Connections that wait to send.
 struct OutputTag;
 
@@ -72,8 +79,7 @@ class Multiplexer {
   void schedule_flush();
   void flush_ports();
 
-  // The size of `packet` is that in its header.
-  virtual void on_packet(const PacketHeader& header, MutableBytes packet, const Path& source) = 0;
+  virtual void on_packets(std::span<const IncomingPacket> packets) = 0;
 
   qos::CoreScheduler& scheduler_;
   Statistics statistics_;
@@ -108,6 +114,7 @@ class Multiplexer {
   MessageSender::Pools sender_pools_;
   MessageReceiver::Pools receiver_pools_;
   std::list<Port> ports_;
+  std::vector<IncomingPacket> incoming_packets_;  // Only a member so that its memory is reused.
   std::vector<Connection*> connections_;
   std::vector<const void*> key_addresses_;  // Of connections_, for prefetching.
   std::vector<std::uint16_t> free_indexes_;

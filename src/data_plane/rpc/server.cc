@@ -130,6 +130,16 @@ void ServerConnection::on_sweep() {
   close();
 }
 
+void ServerConnection::prefetch_request(const IncomingPacket& packet) const {
+  if (!handler_ || packet.header.type != PacketType::kData ||
+      (packet.header.flags & kFlagAckRanges) != 0) {
+    return;
+  }
+  Bytes body = packet.bytes.subspan(sizeof(PacketHeader));
+  if (FragmentHeader fragment; take_object(body, fragment) && fragment.offset_bytes == 0)
+    handler_->prefetch_request(body);
+}
+
 void ServerConnection::send_welcome(const Path& path) {
   constexpr std::size_t kPacketBytes = sizeof(PacketHeader) + sizeof(Greeting) + sizeof(Tag);
   static_assert(kPacketBytes <= kHelloBytes);
@@ -200,15 +210,43 @@ int Server::get_timeout_exponent() const {
                        kTimeoutExponentMax);
 }
 
-void Server::on_packet(const PacketHeader& header, MutableBytes packet, const Path& source) {
+// A request follows pointers from its connection to its handler and on to that one's state, and
+// each is a cache miss. So every stage handles a group of packets before the next stage starts, and
+// their misses overlap. Consecutive packets of one connection have no such misses, and are
+// decrypted only just before their data is copied. See journal/staged-receive.md.
+void Server::on_packets(std::span<const IncomingPacket> packets) {
+  while (!packets.empty()) {
+    // Only a timer destroys a connection, and its key never changes.
+    boost::container::static_vector<OpenedPacket, io::PacketPort::kBatchPacketCount> group;
+    for (; !packets.empty() && group.size() < group.capacity(); packets = packets.subspan(1)) {
+      const PacketHeader& header = packets.front().header;
+      if (!group.empty() && group.back().packet.header.connection_id == header.connection_id) break;
+      auto* const connection = static_cast<ServerConnection*>(
+          header.type == PacketType::kHello ? nullptr : find_connection(header.connection_id));
+      group.push_back({packets.front(), connection});
+      if (connection == nullptr) continue;
+      connection->sender_.prefetch_sent_message();
+      if (connection->handler_)
+        prefetch_bytes(connection->handler_.get(), RequestHandler::kHotBytes);
+    }
+    for (auto& [packet, connection, number] : group) {
+      if (connection == nullptr) continue;
+      number = connection->open_packet(packet.header, packet.bytes);
+      if (number && group.size() > 1) connection->prefetch_request(packet);
+    }
+    for (const OpenedPacket& opened : group) handle_packet(opened);
+  }
+}
+
+void Server::handle_packet(const OpenedPacket& opened) {
+  const auto& [header, packet, source] = opened.packet;
   if (header.type == PacketType::kHello) return handle_hello(packet, source);
-  auto* const connection = static_cast<ServerConnection*>(find_connection(header.connection_id));
+  ServerConnection* const connection = opened.connection;
   if (connection == nullptr || connection->is_closed_) {
     ++statistics_.unknown_connection_packet_count;
   } else {
     using enum ReceiveResult;
-    if (connection->handler_) prefetch_bytes(connection->handler_.get(), 2 * kCacheLineBytes);
-    const auto result = connection->receive_packet(header, packet, source);
+    const auto result = connection->receive_packet(header, packet, source, opened.number);
     if (result == kViolation) connection->close();
     connection->update_held_bytes();
     // After a restart, another connection may have the same id.

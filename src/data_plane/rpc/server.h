@@ -21,6 +21,11 @@ class RequestHandler {
   // Called at most once for each request, however often it was transmitted. Each call must be
   // followed, at any later time, by exactly one send_reply with the request's urgency.
   virtual void on_request(const Message& request) = 0;
+  // A hint: on_request may soon follow for a request whose head starts with `head`. The Server has
+  // prefetched kHotBytes of the handler.
+  virtual void prefetch_request(Bytes /*head*/) {}
+
+  static constexpr std::size_t kHotBytes = 6 * kCacheLineBytes;
 };
 
 // The server's end of a connection. It has no retransmission timer: it repeats what the client
@@ -53,6 +58,8 @@ class ServerConnection final : public Connection {
   // Returns how much longer than the quickest recent packet this one has taken.
   Duration measure_queue_delay(const PacketHeader& header);
   bool must_answer_probe(Duration queue_delay) const;
+  // `packet` has been opened.
+  void prefetch_request(const IncomingPacket& packet) const;
   void send_welcome(const Path& path);
   void update_held_bytes();
 
@@ -118,7 +125,14 @@ class Server final : public Multiplexer {
          std::unique_ptr<io::Listener>& listener, const Options& options,
          HandlerFactory create_handler);
 
-  void on_packet(const PacketHeader& header, MutableBytes packet, const Path& source) override;
+  struct OpenedPacket {
+    const IncomingPacket& packet;
+    ServerConnection* connection = nullptr;  // Null for a kHello or an unknown connection_id.
+    std::optional<std::uint64_t> number;     // See Connection::open_packet.
+  };
+
+  void on_packets(std::span<const IncomingPacket> packets) override;
+  void handle_packet(const OpenedPacket& opened);
   void record_activity(ServerConnection& connection);
   int get_timeout_exponent() const;
   void handle_hello(Bytes packet, const Path& source);

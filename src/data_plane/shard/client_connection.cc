@@ -32,6 +32,11 @@ void ClientConnection::on_request(const rpc::Message& request) {
   if (!frame || !handle_request(*frame)) connection_.report_violation();
 }
 
+void ClientConnection::prefetch_request(Bytes head) {
+  if (wire::FrameHeader header; rpc::take_object(head, header))
+    sessions_.find_session(header.channel_id);
+}
+
 bool ClientConnection::handle_request(const wire::Frame& frame) {
   switch (frame.header.type) {
     case MessageType::kOpen:

@@ -27,6 +27,7 @@ class ClientConnection final : public rpc::RequestHandler {
   };
 
   void on_request(const rpc::Message& request) override;
+  void prefetch_request(Bytes head) override;
   // Both return false if the request violates the protocol.
   bool handle_request(const wire::Frame& frame);
   bool handle_open(const wire::Frame& frame);

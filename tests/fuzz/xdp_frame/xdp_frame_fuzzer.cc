@@ -15,6 +15,7 @@ void check_reply(const Datagram& datagram, const LinkEndpoint& local) {
   std::vector<std::byte> reply(get_headers_bytes(local.endpoint));
   reply.insert(reply.end(), datagram.payload.begin(), datagram.payload.end());
   write_headers(reply, local, datagram.source);
+  write_udp_checksum(reply, local.endpoint, datagram.source.endpoint);
   const std::optional<Datagram> parsed = parse_frame(reply, datagram.source.endpoint);
   KEEL_ASSERT(parsed && parsed->source == local);
   KEEL_ASSERT(std::ranges::equal(parsed->payload, datagram.payload));
@@ -24,8 +25,11 @@ void run_input(std::uint8_t mode, Bytes input) {
   const bool is_ipv6 = (mode & 1) != 0;
   const LinkEndpoint local{parse_endpoint(is_ipv6 ? "[2001:db8::1]:7" : "192.0.2.1:7"), {2}};
   std::vector<std::byte> frame(input.size());
-  if ((mode & 2) != 0 && frame.size() >= get_headers_bytes(local.endpoint))
-    write_headers(frame, {{local.endpoint.address, 9}, {4}}, local);
+  if ((mode & 2) != 0 && frame.size() >= get_headers_bytes(local.endpoint)) {
+    const Endpoint source{local.endpoint.address, 9};
+    write_headers(frame, {source, {4}}, local);
+    write_udp_checksum(frame, source, local.endpoint);
+  }
   std::ranges::transform(frame, input, frame.begin(), std::bit_xor{});
 
   const std::optional<Datagram> datagram = parse_frame(frame, local.endpoint);

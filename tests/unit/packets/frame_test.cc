@@ -4,7 +4,7 @@
 
 #include "unit/packets/port_pair.h"
 
-// The contract test shows that Linux accepts the checksums of write_headers.
+// The contract test shows that Linux accepts these checksums.
 
 namespace keel::xdp {
 namespace {
@@ -14,6 +14,7 @@ class FrameTest : public testing::TestWithParam<bool> {
   test::Payload make_frame(std::size_t payload_bytes) const {
     test::Payload frame = test::make_payload(headers_bytes + payload_bytes, payload_bytes);
     write_headers(frame, source, destination);
+    write_udp_checksum(frame, source.endpoint, destination.endpoint);
     return frame;
   }
   bool is_accepted(test::Payload frame) const {
@@ -72,6 +73,7 @@ TEST_P(FrameTest, RejectsASourceWhoseRepliesWouldReachManyHosts) {
        {LinkEndpoint{multicast, source.mac_address}, LinkEndpoint{source.endpoint, {0xff}}}) {
     test::Payload frame = make_frame(10);
     write_headers(frame, forged, destination);
+    write_udp_checksum(frame, forged.endpoint, destination.endpoint);
     EXPECT_FALSE(is_accepted(frame));
   }
 }

@@ -55,16 +55,32 @@ TEST(EpollTest, LoopThatPollsMemoryAsksForOtherEventsAtAnInterval) {
     return std::exchange(events, {});
   };
 
+  const auto clear_socket = [&] {
+    eventfd_t count = 0;
+    eventfd_read(socket.get(), &count);
+  };
+
   EXPECT_EQ(collect_events(1s), "");
   has_ring_input = true;
   eventfd_write(socket.get(), 1);
-  EXPECT_EQ(collect_events(1s), "ring ");
-  has_ring_input = false;
-  EXPECT_EQ(collect_events(1s, 1h), "socket ") << "a loop that blocks must ask at once";
-  has_ring_input = true;
-  EXPECT_EQ(collect_events(1s + Epoll::kDescriptorPollInterval), "ring socket ");
-  EXPECT_EQ(collect_events(1s + Epoll::kDescriptorPollInterval), "ring socket ")
+  EXPECT_EQ(collect_events(1s + Epoll::kActivePollInterval), "ring ");
+  EXPECT_EQ(collect_events(1s + Epoll::kIdlePollInterval), "ring socket ");
+  EXPECT_EQ(collect_events(1s + Epoll::kIdlePollInterval), "ring socket ")
       << "after an event, the next iteration must ask again";
+
+  clear_socket();
+  EXPECT_EQ(collect_events(2s, 1h), "ring ") << "a loop with input must not block";
+  eventfd_write(socket.get(), 1);
+  EXPECT_EQ(collect_events(2s), "ring ");
+  EXPECT_EQ(collect_events(2s + Epoll::kActivePollInterval), "ring socket ");
+
+  clear_socket();
+  has_ring_input = false;
+  EXPECT_EQ(collect_events(4s), "");
+  eventfd_write(socket.get(), 1);
+  EXPECT_EQ(collect_events(4s + Epoll::kActivePollInterval), "");
+  EXPECT_EQ(collect_events(4s + Epoll::kActivePollInterval, 1h), "socket ")
+      << "a loop that blocks must ask at once";
 }
 
 TEST_F(BlockingReactorTest, BlocksUntilTheDeadlineOfAPoller) {

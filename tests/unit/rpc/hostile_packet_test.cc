@@ -67,6 +67,33 @@ TEST_F(HostilePacketTest, EveryFlippedBitIsDroppedAndCounted) {
   expect_working_connection();
 }
 
+// The server opens the packets of different connections together, before it handles any of them.
+TEST_F(HostilePacketTest, ForgeryAndReplayBetweenThePacketsOfAnotherConnectionAreDropped) {
+  Caller other_caller{core, echo.endpoint};
+  ASSERT_TRUE(other_caller.wait_until_established());
+  connect();
+  std::vector<Packet> requests;
+  world.network.set_packet_filter([&](Packet& packet) {
+    if (read_header(packet).type == PacketType::kData) requests.push_back(packet);
+    return false;
+  });
+  caller.post_calls(kWrite);
+  other_caller.post_calls(kWrite);
+  world.loop.run_for(50us);
+  world.network.set_packet_filter(nullptr);
+  ASSERT_EQ(requests.size(), 2);
+
+  Packet forgery = requests[0];
+  forgery.bytes.back() ^= std::byte{1};
+  for (const Packet& packet : {forgery, requests[1], requests[0], requests[1], requests[0]})
+    world.network.send_packet(packet);
+  ASSERT_TRUE(caller.wait_until_answered(200us) && other_caller.wait_until_answered(200us));
+  world.loop.run_for(1ms);
+  EXPECT_EQ(caller.latencies.size() + other_caller.latencies.size(), 2);
+  EXPECT_EQ(get_server_statistics().forged_packet_count, 1);
+  EXPECT_EQ(get_server_statistics().replayed_packet_count, 2);
+}
+
 TEST_F(HostilePacketTest, TruncatedPacketsAreDroppedAndCounted) {
   std::uint64_t truncated_count = 0;
   for (Packet& packet : record_exchange()) {
