@@ -109,6 +109,7 @@ of its time; the [manual](../README.md#documentation) describes the present.
 - [Rolling a volume back to a snapshot](rollback.md)
 - [Group snapshots](group-snapshots.md)
 - [Keeping clones thin when they move](clone-sharing.md)
+- [Images, and clones that do not crowd their parent](images.md)
 
 ## Control plane
 

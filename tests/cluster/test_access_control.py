@@ -26,7 +26,7 @@ HOST_ROUTES = TENANT_AND_HOST_ROUTES | LEASE_ROUTES | {"get /v1/status", "get /v
 TENANT_ROUTES = TENANT_AND_HOST_ROUTES | {
     "post /v1/volumes", "post /v1/volume/update", "delete /v1/volume", "delete /v1/snapshot",
     "post /v1/volume/rollback", "post /v1/volumes/preview", "get /v1/tenant",
-    "get /v1/usage/volumes", "get /v1/usage/tenants", "get /v1/tenant/snapshots",
+    "get /v1/usage/volumes", "get /v1/usage/tenants", "get /v1/tenant/snapshots", "get /v1/images",
     "delete /v1/snapshot-group", "post /v1/snapshot-group/clone",
     "post /v1/snapshot-group/rollback"}
 

@@ -69,6 +69,8 @@ def get_used_bytes(cluster):
     "create_clones", [clone_one_snapshot, clone_deleted_snapshots, clone_deleted_clones])
 def test_clones_stay_thin_through_a_drain_and_a_rebuild(start_cluster, create_clones):
     cluster = start_cluster(nodes=5, media="ram")
+    cluster.reconfigure_process("controller-0", "spread_clones = false")
+    cluster.wait_until_healthy()
     family = Family(cluster)
     create_clones(family)
     # Each of the two replicas has the image, and less than that in changes and map pages.
@@ -90,7 +92,7 @@ def test_clones_stay_thin_through_a_drain_and_a_rebuild(start_cluster, create_cl
 
 def test_rebalancer_spreads_a_family_to_only_one_more_store(start_cluster):
     cluster = start_cluster(nodes=3, media="ram")
-    cluster.reconfigure_process("controller-0", 'rebalance_delay = "1s"')
+    cluster.reconfigure_process("controller-0", 'rebalance_delay = "1s"\nspread_clones = false')
     for number in range(3):
         cluster.reconfigure_process(f"node-{number}", "capacity_iops = 10_000")
     cluster.wait_until_healthy()

@@ -227,6 +227,26 @@ def test_capacity_follows_admission_and_quotas(plugin, tenant):
         plugin.expand_volume("data", GIB)
 
 
+def test_class_with_an_image_provisions_its_clones(plugin, tenant, shared_cluster):
+    shared_cluster.create_volume("golden", "2MiB")
+    disk = CheckedDisk(shared_cluster.attach_volume("golden"))
+    disk.fill_volume()
+    shared_cluster.detach_and_wait_until_clean("golden")
+    shared_cluster.run_keel("snapshot", "create", "golden@base")
+    parameters = {"image": "debian"}
+    with expect_error("NOT_FOUND"):
+        plugin.create_volume("root", MIB, parameters=parameters)
+    shared_cluster.run_keel("image", "publish", "golden@base", "debian")
+    volume = plugin.create_volume("root", MIB, parameters=parameters)
+    assert volume.capacity_bytes == 2 * MIB and not volume.HasField("content_source")
+    assert plugin.create_volume("root", MIB, parameters=parameters) == volume
+    disk.connect(tenant.attach_volume("root"))
+    disk.verify_volume()
+    tenant.detach_volume("root")
+    shared_cluster.run_keel("image", "delete", "debian")
+    shared_cluster.run_keel("volume", "delete", "golden", "--with-snapshots")
+
+
 def test_snapshots_and_clones_have_their_data_and_outlive_their_volume(plugin, tenant):
     plugin.create_volume("source", MIB)
     disk = CheckedDisk(tenant.attach_volume("source"))

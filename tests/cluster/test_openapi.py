@@ -132,6 +132,16 @@ def call_snapshot_group_operations(call):
     call("wait_at_barriers", {"arrivals": [arrival], "wait_us": 0})
 
 
+def call_image_operations(call):
+    call("create_volume", {"name": "golden", "size_bytes": MIB})
+    snapshot = {"volume_name": "golden", "name": "base", "request_id": "base"}
+    wait_until(lambda: not call("create_snapshot", snapshot)["is_pending"], "it is taken")
+    request = {"name": "debian", "origin": "golden@base", "request_id": "debian"}
+    wait_until(lambda: not call("publish_image", request)["is_pending"], "it is copied")
+    image, = call("list_images")
+    call("delete_image", volume_id=image["volume_id"])
+
+
 def call_node_operations(call):
     call("send_heartbeat", {"node_name": "empty", "failure_domain": "", "instance_id": 1,
                             "heartbeat_number": 1, "stores": [], "offline_shards": [],

@@ -14,4 +14,17 @@ inline std::uint32_t compute_checksum(Bytes bytes, std::uint32_t previous = 0) {
   return ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~previous);
 }
 
+// A block under an image's key is stored with its CRC32C XOR this mask. Unlike its sequence, which
+// the repair of a lost map page raises, the checksum stays with the block for ever. No error of one
+// to three bits changes a block's CRC32C by the mask. See journal/images.md.
+inline constexpr std::uint32_t kImageChecksumMask = 0x696d6721;
+
+enum class ChecksumMatch : std::uint8_t { kNone, kOwnBlock, kImageBlock };
+
+inline ChecksumMatch match_block_checksum(Bytes block, std::uint32_t checksum) {
+  const std::uint32_t difference = compute_checksum(block) ^ checksum;
+  if (difference == 0) return ChecksumMatch::kOwnBlock;
+  return difference == kImageChecksumMask ? ChecksumMatch::kImageBlock : ChecksumMatch::kNone;
+}
+
 }  // namespace keel

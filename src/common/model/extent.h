@@ -48,7 +48,7 @@ struct Write {
   Extent extent;
   Buffer data;  // Empty for a trim.
   Checksums checksums{};
-  bool is_verified = false;  // The caller has compared `checksums` with `data`.
+  bool is_verified = false;  // The caller has found `checksums` to be the CRC32C of `data`.
 };
 
 enum class BlockState : std::uint32_t {

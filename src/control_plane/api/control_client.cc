@@ -383,6 +383,33 @@ void ControlClient::delete_volume(const std::string& name, bool deletes_snapshot
        {{"volume_id", volume_id}, {"with_snapshots", fmt::to_string(deletes_snapshots)}}});
 }
 
+ImageInfo ControlClient::publish_image(PublishImageRequest request) {
+  validate_name("image name", request.name);
+  parse_snapshot_name(request.origin);
+  if (!request.request_id) request.request_id = generate_request_id();
+  while (true) {
+    auto image = transport_->post_json<ImageInfo>(kImagesPath, request);
+    if (!image.is_pending || image.failure) return image;
+  }
+}
+
+std::vector<ImageInfo> ControlClient::list_images() {
+  return transport_->get_json<std::vector<ImageInfo>>(kImagesPath);
+}
+
+ImageInfo ControlClient::get_image(const std::string& name) {
+  validate_name("image name", name);
+  for (ImageInfo& image : list_images())
+    if (image.name == name) return std::move(image);
+  throw Error(StatusCode::kNotFound,
+              fmt::format("image \"{}\" does not exist; see `keel image list`", name));
+}
+
+void ControlClient::delete_image(VolumeId volume_id) {
+  transport_->send_with_retries(
+      {"DELETE", kImagePath, "", {{"volume_id", format_volume_id(volume_id)}}});
+}
+
 SnapshotInfo ControlClient::create_snapshot(CreateSnapshotRequest request) {
   validate_snapshot_name({request.volume_name, request.name});
   if (!request.request_id) request.request_id = generate_request_id();

@@ -11,6 +11,7 @@
 #include "control_plane/api/activity.h"
 #include "control_plane/api/cluster.h"
 #include "control_plane/api/heartbeat.h"
+#include "control_plane/api/image.h"
 #include "control_plane/api/lease.h"
 #include "control_plane/api/metering.h"
 #include "control_plane/api/recovery.h"
@@ -103,6 +104,13 @@ class ControlClient {
   void delete_snapshot(const SnapshotName& name);
   // Throws kConflict while the volume is attached, and kInsufficientCapacity if admission refuses.
   VolumeInfo roll_back_volume(const SnapshotName& name);
+
+  // Returns once the image is complete, or has a failure. Throws kConflict if the name exists, and
+  // kInsufficientCapacity if admission refuses.
+  ImageInfo publish_image(PublishImageRequest request);
+  std::vector<ImageInfo> list_images();  // By name.
+  ImageInfo get_image(const std::string& name);
+  void delete_image(VolumeId volume_id);
 
   // Like create_snapshot. It also throws kConflict if a holder is replaced or stalls meanwhile.
   SnapshotGroupInfo create_snapshot_group(CreateSnapshotGroupRequest request);

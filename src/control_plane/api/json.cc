@@ -1,6 +1,7 @@
 #include "control_plane/api/json.h"
 
 #include "control_plane/api/activity.h"
+#include "control_plane/api/image.h"
 #include "control_plane/api/json_fields.h"
 #include "control_plane/api/lease.h"
 #include "control_plane/api/metering.h"
@@ -22,7 +23,7 @@ KEEL_JSON_ENUMERATORS(SlotRole, "replica", "witness", "candidate");
 
 KEEL_JSON_FIELDS(CreateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
                  limit_bytes_per_second, weight, stripe_count, request_id, origin, host_name,
-                 copy_count, labels);
+                 copy_count, labels, origin_tenant);
 KEEL_JSON_FIELDS(UpdateVolumeRequest, name, size_bytes, tier, reservation_iops, limit_iops,
                  limit_bytes_per_second, weight, reset_rates, request_id, volume_id, new_name,
                  labels, removed_label_keys, copy_count);
@@ -46,6 +47,10 @@ KEEL_JSON_FIELDS(MeteredTenant, name, volume_count, size_bytes, reservation_iops
 
 KEEL_JSON_FIELDS(LostStripe, stripe_index, node_name, is_stale, doubtful_snapshots, predecessor);
 KEEL_JSON_FIELDS(SalvageRequest, volume_id);
+
+KEEL_JSON_FIELDS(PublishImageRequest, name, origin, stripe_count, copy_count, request_id);
+KEEL_JSON_FIELDS(ImageInfo, name, volume_id, is_pending, failure, size_bytes, allocated_bytes,
+                 stripe_count, copy_count, health, cache_count);
 
 KEEL_JSON_FIELDS(CreateSnapshotRequest, volume_name, name, request_id, volume_id);
 KEEL_JSON_FIELDS(RollbackRequest, volume_id, snapshot_volume_id, snapshot_id, request_id);
@@ -91,7 +96,7 @@ KEEL_JSON_FIELDS(wire::StripeGrant, capability, signature, endpoints, membership
                  is_handover_requested, is_progress_complete, abandoned_members, first_generations,
                  given_up_slots, standby, leaving_slots, snapshot_barrier, may_have_two_copies);
 KEEL_JSON_FIELDS(wire::Lease, volume_id, lease_epoch, size_bytes, volume_key, is_takeover, stripes,
-                 holder, volume_name, tenant, base_snapshots, is_standby, lineage_id);
+                 holder, volume_name, tenant, base_snapshots, is_standby, lineage_id, image_key);
 KEEL_JSON_FIELDS(LeaseDigest, digest);
 KEEL_JSON_FIELDS(wire::StripeReport, is_clean, is_available, lost_member_ids,
                  swap_membership_version, excluded_slots, snapshot, member_progress, awaited_member,
@@ -218,6 +223,9 @@ KEEL_JSON_INSTANTIATE(VolumePage);
 KEEL_JSON_INSTANTIATE(MeteredVolumePage);
 KEEL_JSON_INSTANTIATE(std::vector<MeteredVolume>);
 KEEL_JSON_INSTANTIATE(std::vector<MeteredTenant>);
+KEEL_JSON_INSTANTIATE(PublishImageRequest);
+KEEL_JSON_INSTANTIATE(ImageInfo);
+KEEL_JSON_INSTANTIATE(std::vector<ImageInfo>);
 KEEL_JSON_INSTANTIATE(CreateSnapshotRequest);
 KEEL_JSON_INSTANTIATE(RollbackRequest);
 KEEL_JSON_INSTANTIATE(SnapshotInfo);

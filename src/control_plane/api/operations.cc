@@ -97,6 +97,23 @@ std::vector<Operation> list_volume_operations() {
   };
 }
 
+std::vector<Operation> list_image_operations() {
+  return {
+      {"post", kImagesPath, "publish_image",
+       "Copy a snapshot into an image for all tenants; repeat the request while it is pending",
+       describe_json<PublishImageRequest>, describe_json<ImageInfo>},
+      {"get", kImagesPath, "list_images", "List the published images", nullptr,
+       describe_json<std::vector<ImageInfo>>},
+      {"delete",
+       kImagePath,
+       "delete_image",
+       "Delete an image, unless it is already deleted",
+       nullptr,
+       nullptr,
+       {{"volume_id", "16 hexadecimal digits", /*is_required=*/true}}},
+  };
+}
+
 std::vector<Operation> list_snapshot_operations() {
   constexpr QueryParameter kParentName{"volume_name", "The volume's name", /*is_required=*/true};
   return {
@@ -314,6 +331,7 @@ std::vector<Operation> list_operations() {
            list_metering_operations(),
            list_snapshot_operations(),
            list_snapshot_group_operations(),
+           list_image_operations(),
            list_lease_operations(),
            list_access_operations(),
            list_node_operations(),

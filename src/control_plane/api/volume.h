@@ -64,12 +64,15 @@ struct CreateVolumeRequest {
   std::optional<std::string> request_id;
   // VOLUME@SNAPSHOT makes the volume a clone of that snapshot. A size_bytes of zero then stands for
   // the snapshot's size, and without `tier` the clone starts from its parent's tier and overrides.
+  // Text without '@' names a published image, whose clone has the defaults of an empty volume.
   std::optional<std::string> origin;
   // Assigns the volume to this compute host, and places it on that host's stores.
   std::optional<std::string> host_name;
   // Defaults to the tier's. A clone starts with its parent's, and is converted if this differs.
   std::optional<std::uint32_t> copy_count;
   std::vector<Label> labels;
+  // The tenant of the snapshot in `origin`, if it is not the request's. It needs the role admin.
+  std::optional<std::string> origin_tenant;
 };
 
 // What a creation would do now.

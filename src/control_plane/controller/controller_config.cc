@@ -85,6 +85,7 @@ Policy read_policy(const config::Table& root) {
   if (policy.replacement_timeout < policy.node_timeout)
     root.reject_value("replacement_timeout", "expected at least node_timeout");
   policy.holder_timeout = read_interval(root, "holder_timeout", policy.holder_timeout);
+  policy.spreads_clones = root.get_boolean("spread_clones", true);
   policy.is_rebalancing = root.get_boolean("rebalance", policy.is_rebalancing);
   policy.rebalance_delay = read_interval(root, "rebalance_delay", policy.rebalance_delay);
   policy.stores_per_host =

@@ -8,11 +8,13 @@
 #include "control_plane/controller/controller_metrics.h"
 #include "control_plane/controller/database/database.h"
 #include "control_plane/controller/heartbeat_loop.h"
+#include "control_plane/controller/image_builder.h"
 #include "control_plane/controller/leader_loop.h"
 #include "control_plane/controller/repair_runner.h"
 #include "control_plane/controller/routes/access_api.h"
 #include "control_plane/controller/routes/api.h"
 #include "control_plane/controller/routes/description_routes.h"
+#include "control_plane/controller/routes/image_api.h"
 #include "control_plane/controller/routes/listing_api.h"
 #include "control_plane/controller/routes/restore_api.h"
 #include "control_plane/controller/routes/snapshot_api.h"
@@ -47,6 +49,7 @@ struct ControllerDaemon::Components {
     std::ranges::move(access_api.get_routes(), std::back_inserter(routes));
     std::ranges::move(snapshot_api.get_routes(), std::back_inserter(routes));
     std::ranges::move(snapshot_group_api.get_routes(), std::back_inserter(routes));
+    std::ranges::move(image_api.get_routes(), std::back_inserter(routes));
     return metrics.measure_routes(add_tombstones(
         database, add_description_routes(database, restore_api.add_routes(std::move(routes)))));
   }
@@ -57,6 +60,7 @@ struct ControllerDaemon::Components {
   Api api{database, config.policy};
   SnapshotApi snapshot_api{database, snapshot_events};
   SnapshotGroupApi snapshot_group_api{database, snapshot_events};
+  ImageApi image_api{database};
   Authenticator authenticator{database, config.tokens_file};
   AccessApi access_api{database, authenticator};
   ListingApi listing_api{database};
@@ -72,10 +76,11 @@ struct ControllerDaemon::Components {
        std::bind_front(&Database::get_cached_revision, &database)},
       collect_routes(),
       audit_log};
-  RepairRunner repair_runner{
-      {.controller_urls = {config.url.empty() ? server.get_url() : config.url},
-       .token = authenticator.get_repair_token(),
-       .ca_file = config.tls.ca_file}};
+  const api::ControlClientOptions holder_options{
+      .controller_urls = {config.url.empty() ? server.get_url() : config.url},
+      .token = authenticator.get_repair_token(),
+      .ca_file = config.tls.ca_file};
+  RepairRunner repair_runner{holder_options};
   const std::string name = config.name.empty() ? get_default_name(server.get_url()) : config.name;
   metrics::MetricsServer metrics_server{config.metrics_config,
                                         [this](metrics::MetricSet& metric_set) {
@@ -87,6 +92,7 @@ struct ControllerDaemon::Components {
   LeaderLoop leader_loop{database, snapshot_events.get_leader_signal(), name,
                          config.compaction_interval,
                          std::bind_front(&RepairRunner::set_leases, &repair_runner)};
+  ImageBuilder image_builder{database, name, holder_options};
 };
 
 ControllerDaemon::ControllerDaemon(const ControllerConfig& config)

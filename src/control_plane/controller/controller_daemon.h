@@ -38,6 +38,7 @@ namespace keel::controller {
 //   node_timeout = "5s"
 //   replacement_timeout = "10m"
 //   holder_timeout = "30s"
+//   spread_clones = true
 //   rebalance = true
 //   rebalance_delay = "10s"
 //   rebuilds_per_store = 16

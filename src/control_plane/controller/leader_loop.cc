@@ -3,12 +3,11 @@
 #include <fmt/format.h>
 
 #include "common/logging/log.h"
+#include "control_plane/controller/repeated_task.h"
 #include "keel/status.h"
 
 namespace keel::controller {
 namespace {
-
-constexpr Duration kIdleInterval = 100ms;
 
 void log_volume_change(const ClusterState& state, const VolumeRecord& volume) {
   const VolumeRecord& previous = *state.find_volume(volume.volume_id);
@@ -34,24 +33,6 @@ void log_volume_change(const ClusterState& state, const VolumeRecord& volume) {
           "cancelling a candidate",
           {{"tenant", volume.tenant}, {"volume", volume.name}, {"stripe_index", index}});
     }
-  }
-}
-
-// `run_iteration` returns whether more work may be ready at once.
-void repeat_task(const std::stop_token& stop, std::string_view task_name, WakeSignal& signal,
-                 const std::function<bool()>& run_iteration) {
-  bool is_failing = false;
-  while (!stop.stop_requested()) {
-    bool has_more_work = false;
-    try {
-      has_more_work = run_iteration();
-      if (std::exchange(is_failing, false))
-        logging::log_info("a task has resumed", {{"task", task_name}});
-    } catch (const Error& error) {
-      if (!std::exchange(is_failing, true) && !stop.stop_requested())
-        logging::log_warning("a task is suspended", {{"task", task_name}, {"error", error.what()}});
-    }
-    if (!has_more_work) signal.wait_for(stop, kIdleInterval);
   }
 }
 

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "common/base/checksum.h"
-
 namespace keel::client {
 namespace {
 
@@ -105,6 +103,8 @@ void Piece::on_list(const wire::ReceivedList& list) {
 
 void Piece::on_completion(StatusCode code, qos::Phase phase) {
   take_cap_flags();  // It may complete without being sent.
+  if (std::exchange(has_corrupt_block_, false) && code == StatusCode::kOk)
+    code = StatusCode::kCorrupt;
   // A partial write counts once. See qos::Scheduler::take_prepaid_read.
   if (!is_read_modify_write_ || kind == Kind::kWrite)
     owner_.service_counters.record_completion(get_transfer_block_count(), phase);
@@ -199,15 +199,19 @@ void Piece::decrypt_block(std::uint64_t volume_block, const wire::ReceivedBlock&
                           std::byte* destination) {
   if (block.data.empty()) {
     std::memset(destination, 0, kBlockBytes);
-  } else {
+  } else if (!block.is_image_block) {
     owner_.cipher.decrypt(volume_block, block.data.data(), destination);
+  } else if (owner_.image_cipher) {
+    owner_.image_cipher->decrypt(volume_block, block.data.data(), destination);
+  } else {
+    has_corrupt_block_ = true;
   }
 }
 
 void Piece::encrypt_block(std::uint32_t index, const std::byte* source) {
   const MutableBytes block = write.data.get_block(index);
   owner_.cipher.encrypt(offset_bytes_ / kBlockBytes + index, source, block.data());
-  write.checksums[index] = compute_checksum(block);
+  write.checksums[index] = compute_checksum(block) ^ owner_.checksum_mask;
 }
 
 void Piece::prefetch_block(std::uint64_t offset_bytes) const {

@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 
+#include "common/base/checksum.h"
 #include "data_plane/client/block_cipher.h"
 #include "data_plane/client/piece_messages.h"
 #include "data_plane/qos/reservation_meter.h"
@@ -19,6 +21,8 @@ class PieceOwner {
   PieceOwner(const wire::Lease& lease, BufferPool& core_buffer_pool)
       : layout{static_cast<std::uint32_t>(lease.stripes.size())},
         cipher(lease.volume_key),
+        image_cipher(lease.image_key),
+        checksum_mask(lease.image_key == lease.volume_key ? kImageChecksumMask : 0),
         buffer_pool(core_buffer_pool) {}
   virtual ~PieceOwner() = default;
 
@@ -29,6 +33,8 @@ class PieceOwner {
 
   const StripeLayout layout;
   BlockCipher cipher;
+  std::optional<BlockCipher> image_cipher;
+  const std::uint32_t checksum_mask;  // For the blocks that it writes.
   BufferPool& buffer_pool;
   qos::ServiceCounters service_counters;
   qos::ReservationMeter reservation_meter;
@@ -101,6 +107,7 @@ class Piece : public replication::StripeOperation,
   bool is_request_uncounted_;  // In the service counters.
   wire::Flags cap_flags_ = 0;
   bool is_sent_ = false;
+  bool has_corrupt_block_ = false;  // A block claims an image that the volume does not have.
   bool is_started_ = false;
   replication::OperationList followers_;
   replication::OperationList merged_writes_;  // The later partial writes that this one stores too.

@@ -226,7 +226,7 @@ Write PullRequest::make_write(std::uint64_t first_block,
         get_context().buffer_pool.copy({blocks.front().data.data(), blocks.size() * kBlockBytes});
     std::ranges::transform(blocks, write.checksums.begin(),
                            [](const wire::ReceivedBlock& block) { return block.info.checksum; });
-    write.is_verified = true;
+    write.is_verified = std::ranges::none_of(blocks, &wire::ReceivedBlock::is_image_block);
   }
   return write;
 }

@@ -26,7 +26,7 @@ void WriteRequest::start(const wire::Frame& frame) {
             .data = frame.buffer != nullptr ? frame.buffer->share()
                                             : get_context().buffer_pool.copy(frame.data),
             .checksums = received->checksums,
-            .is_verified = true};
+            .is_verified = !received->has_image_block};
   previous_sequence_ = received->request.previous_sequence;
   enqueue(get_context().options.cost_model.get_write_cost(data_block_count), data_block_count);
 }

@@ -120,7 +120,8 @@ Duration Reader::resume_read(ReadJob& job) {
   for (std::size_t index = 0; index < job.versions.size(); ++index) {
     BlockInfo& block = job.operation.blocks[index];
     if (block.state == BlockState::kData &&
-        compute_checksum(job.operation.data.get_block(index)) != block.checksum) {
+        match_block_checksum(job.operation.data.get_block(index), block.checksum) ==
+            ChecksumMatch::kNone) {
       block.state = BlockState::kCorrupt;
     }
   }

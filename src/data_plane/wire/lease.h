@@ -120,6 +120,9 @@ struct Lease {
   std::vector<BaseSnapshot> base_snapshots{};  // For Request::base_snapshot_id.
   bool is_standby = false;  // Its epoch only names the attachment, and its grants are not signed.
   std::optional<VolumeId> lineage_id{};  // After a rollback: the volume's first volume_id.
+  // Decrypts the blocks that descend from an image. If it equals volume_key, the volume is that
+  // image, and its holder writes such blocks.
+  std::optional<VolumeKey> image_key{};
 
   bool is_read_only() const {
     return !stripes.empty() && stripes.front().capability.is_read_only != 0;

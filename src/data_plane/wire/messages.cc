@@ -44,7 +44,9 @@ std::optional<ReceivedWrite> parse_write(const Frame& frame, std::uint64_t strip
   }
   for (std::uint32_t index = 0; index < block_count; ++index) {
     const Bytes block = frame.data.subspan(index * kBlockBytes, kBlockBytes);
-    if (compute_checksum(block) != write.checksums[index]) return std::nullopt;
+    const ChecksumMatch match = match_block_checksum(block, write.checksums[index]);
+    if (match == ChecksumMatch::kNone) return std::nullopt;
+    write.has_image_block |= match == ChecksumMatch::kImageBlock;
   }
   return write;
 }
@@ -59,7 +61,9 @@ bool parse_blocks(const Frame& frame, std::uint32_t block_count, ReceivedBlocks&
     if (data.empty()) return false;
     block.data = data.first(kBlockBytes);
     data = data.subspan(kBlockBytes);
-    if (compute_checksum(block.data) != block.info.checksum) return false;
+    const ChecksumMatch match = match_block_checksum(block.data, block.info.checksum);
+    if (match == ChecksumMatch::kNone) return false;
+    block.is_image_block = match == ChecksumMatch::kImageBlock;
   }
   return true;
 }

@@ -142,12 +142,14 @@ bool is_valid_extent(const Extent& extent, std::uint64_t end_block);
 struct ReceivedWrite {
   WriteRequest request;
   Checksums checksums;
+  bool has_image_block = false;
 };
 std::optional<ReceivedWrite> parse_write(const Frame& frame, std::uint64_t stripe_block_count);
 
 struct ReceivedBlock {
   BlockInfo info;
-  Bytes data;  // Empty unless info.state is kData.
+  Bytes data;                   // Empty unless info.state is kData.
+  bool is_image_block = false;  // See kImageChecksumMask.
 };
 using ReceivedBlocks = std::array<ReceivedBlock, kChunkBlockCount>;
 [[nodiscard]] bool parse_blocks(const Frame& frame, std::uint32_t block_count,

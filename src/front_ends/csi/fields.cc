@@ -115,12 +115,16 @@ api::CreateVolumeRequest parse_creation_parameters(const Parameters& parameters,
   for (const auto& [key, value] : parameters) {
     if (key == "stripes") {
       creation.stripe_count = parse_integer<std::uint32_t>(key, value);
+    } else if (key == "image") {
+      if (api::split_snapshot_name(value)) reject_parameter(key, "the name of a published image");
+      creation.origin = value;
     } else if (key.starts_with(kClaimPrefix)) {
       creation.labels.push_back({key.substr(kKubernetesPrefix.size()), value});
     } else if (!key.starts_with(kKubernetesPrefix) &&
                !apply_mutable_parameter(key, value, settings)) {
       reject_parameter(
-          key, "tier, copies, reservationIops, limitIops, limitBandwidth, weight or stripes");
+          key,
+          "tier, copies, reservationIops, limitIops, limitBandwidth, weight, stripes or image");
     }
   }
   apply_mutable_parameters(mutable_parameters, settings);

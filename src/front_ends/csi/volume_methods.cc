@@ -74,6 +74,7 @@ std::uint64_t prepare_source(api::ControlClient& client, const v1::CreateVolumeR
     const std::uint64_t limit_bytes = range.limit_bytes() / api::kSectorBytes * api::kSectorBytes;
     return limit_bytes == 0 ? kDefaultSizeBytes : std::min(limit_bytes, kDefaultSizeBytes);
   }
+  if (!request.has_volume_content_source()) return client.get_image(*origin).size_bytes;
   if (request.volume_content_source().has_volume())
     return ensure_snapshot(client, api::parse_snapshot_name(*origin)).size_bytes;
   return get_snapshot(client, *origin).size_bytes;
@@ -87,8 +88,8 @@ api::VolumeInfo ensure_volume(api::ControlClient& client, const v1::CreateVolume
   }
   creation.size_bytes =
       choose_size(request.capacity_range(), prepare_source(client, request, creation.origin));
-  if (creation.origin) {
-    creation.stripe_count.reset();  // A clone has its parent's.
+  if (request.has_volume_content_source() && creation.origin) {
+    creation.stripe_count.reset();  // Another count than its parent's would need a copy.
     // Without a tier, a clone would inherit the overrides of its parent, which may be marked as
     // deleted and have no reservation.
     if (!creation.tier)
@@ -115,7 +116,7 @@ v1::CreateVolumeResponse create_volume(api::ControlClient& client,
   api::CreateVolumeRequest creation =
       parse_creation_parameters(request.parameters(), request.mutable_parameters());
   creation.name = name;
-  creation.origin = get_origin(source, name);
+  if (request.has_volume_content_source()) creation.origin = get_origin(source, name);
 
   v1::CreateVolumeResponse response;
   try {
@@ -127,7 +128,8 @@ v1::CreateVolumeResponse create_volume(api::ControlClient& client,
     throw;
   }
   if (source.has_volume()) delete_snapshot(client, *creation.origin);
-  if (creation.origin) *response.mutable_volume()->mutable_content_source() = source;
+  if (source.has_snapshot() || source.has_volume())
+    *response.mutable_volume()->mutable_content_source() = source;
   return response;
 }
 
@@ -212,6 +214,7 @@ v1::GetCapacityResponse get_capacity(api::ControlClient& client,
                                      const v1::GetCapacityRequest& request) {
   api::CreateVolumeRequest creation = parse_creation_parameters(request.parameters());
   creation.name = "csi:capacity";
+  creation.origin.reset();  // A clone books as much as an empty volume.
   v1::GetCapacityResponse response;
   std::uint64_t admitted_bytes = 0;
   std::uint64_t refused_bytes = kVolumeBytesMax + kCapacityStepBytes;

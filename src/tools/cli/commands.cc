@@ -38,6 +38,7 @@ void add_commands(CLI::App& app) {
   app.footer("KEEL_CONFIG names the client configuration (default: /etc/keel/client.toml).");
   add_volume_commands(app);
   add_snapshot_commands(app);
+  add_image_commands(app);
   add_tier_commands(app);
   add_cluster_commands(app);
   add_setup_commands(*app.get_subcommand("cluster"));

@@ -18,6 +18,7 @@ void add_volume_commands(CLI::App& app);
 void add_mapping_commands(CLI::App& volume);
 void add_snapshot_commands(CLI::App& app);
 void add_snapshot_group_commands(CLI::App& snapshot);
+void add_image_commands(CLI::App& app);
 void add_tier_commands(CLI::App& app);
 void add_cluster_commands(CLI::App& app);
 void add_setup_commands(CLI::App& cluster);

@@ -1,10 +1,14 @@
+#include "tools/cli/volume_commands.h"
+
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
 #include "common/base/geometry.h"
 #include "common/config/units.h"
+#include "control_plane/api/request_id.h"
 #include "front_ends/mapping/nvme_device.h"
 #include "tools/cli/arguments.h"
 #include "tools/cli/clients.h"
@@ -74,39 +78,6 @@ void print_stripes(const VolumeInfo& volume) {
     }
   }
   print_table(rows);
-}
-
-void print_volume(const VolumeInfo& volume, Format format) {
-  if (format == Format::kJson) return print_control_json(volume);
-  std::vector<Row> rows{
-      {"Name:", volume.name},
-      {"Tenant:", volume.tenant},
-      {"ID:", api::format_volume_id(volume.volume_id)},
-      {"Size:", fmt::format("{} ({} bytes)", config::format_size(volume.size_bytes),
-                            format_count(volume.size_bytes))},
-      {"Tier:", format_tier(volume)},
-      {"Copies:", format_count(volume.copy_count)},
-      {"Reservation:", format_count(volume.qos.reservation_iops) + " IOPS"},
-      {"Limits:",
-       fmt::format("{} IOPS, {}", format_count(volume.qos.limit_iops), format_bandwidth(volume))},
-      {"Weight:", format_count(volume.qos.weight)},
-      {"p99 budget:", config::format_duration(volume.p99_budget_us * 1us)},
-      {"Health:", std::string{to_string(volume.health)}},
-      {"Attached to:", format_holder(volume)}};
-  if (volume.standby_holder) rows.push_back({"In standby:", *volume.standby_holder});
-  if (!volume.host_names.empty())
-    rows.push_back({"Assigned to:", fmt::to_string(fmt::join(volume.host_names, ", "))});
-  for (const api::Label& label : volume.labels) rows.push_back({"Label:", format_label(label)});
-  if (volume.origin) rows.push_back({"Cloned from:", *volume.origin});
-  if (!volume.predecessors.empty())
-    rows.push_back({"Predecessors:", fmt::to_string(fmt::join(volume.predecessors, ", "))});
-  if (volume.successor) rows.push_back({"Keeps snapshots of:", *volume.successor});
-  if (volume.snapshot_count > 0)
-    rows.push_back({"Snapshots:", format_count(volume.snapshot_count)});
-  if (volume.is_update_pending) rows.push_back({"Pending:", format_pending_update(volume)});
-  rows.emplace_back();
-  print_table(rows);
-  print_stripes(volume);
 }
 
 struct ListOptions {
@@ -244,31 +215,58 @@ void add_create_command(CLI::App& group) {
           return print_preview(connect_to_controllers().preview_creation(*request), format);
         print_volume(connect_to_controllers().create_volume(*request), format);
       });
-  add_size_option(command, request->size_bytes);
-  add_rate_options(command, *request, [](api::Rate) {});
-  add_integer_option(command, "--stripes", request->stripe_count, 1, kStripeCountMax,
-                     "From 1 to 32; the default follows the size and the caps");
-  add_copies_option(command, request->copy_count);
-  command.add_option("--host", request->host_name,
-                     "Assign it to this compute host, and place it with that host's volumes");
-  add_label_option(command, request->labels);
+  add_creation_options(command, *request);
   command.add_flag("--dry-run", *is_dry_run,
                    "Only check that it would be admitted, and print how many more would fit");
 }
 
+struct CloneOptions {
+  api::CreateVolumeRequest request;
+  std::optional<std::string> tenant;
+};
+
+// A copy of the origin may take longer than the client's retries.
+VolumeInfo create_clone(api::ControlClient& client, const api::CreateVolumeRequest& request) {
+  while (true) {
+    try {
+      return client.create_volume(request);
+    } catch (const Error& error) {
+      if (error.get_code() != StatusCode::kUnavailable ||
+          !absl::StrContains(error.what(), api::kImageCopyReason))
+        throw;
+    }
+  }
+}
+
+void clone_volume(CloneOptions options, Format format) {
+  api::ControlClient client = connect_to_controllers();
+  api::CreateVolumeRequest& request = options.request;
+  request.request_id = api::generate_request_id();
+  if (options.tenant) {
+    api::validate_name("--to-tenant", *options.tenant);
+    if (std::string own_tenant = client.get_tenant().name; own_tenant != *options.tenant)
+      request.origin_tenant = std::move(own_tenant);
+  }
+  api::ControlClient tenant_client =
+      options.tenant ? client.with_tenant(*options.tenant) : connect_to_controllers();
+  VolumeInfo volume;
+  call_with_progress("waiting for the controller, which may be copying the origin",
+                     [&] { volume = create_clone(tenant_client, request); });
+  print_volume(volume, format);
+}
+
 void add_clone_command(CLI::App& group) {
-  const auto request = std::make_shared<api::CreateVolumeRequest>();
-  CLI::App& command = add_command(
-      group, "clone", "Create a thin volume from a snapshot, by default with its size and rates",
-      [request](Format format) {
-        print_volume(connect_to_controllers().create_volume(*request), format);
-      });
-  command.add_option("SNAPSHOT", request->origin, "VOLUME@SNAPSHOT")->required();
-  command.add_option("NAME", request->name, "The new volume's name")->required();
-  add_size_option(command, request->size_bytes)->required(false);
-  add_label_option(command, request->labels);
-  add_rate_options(command, *request, [](api::Rate) {});
-  add_copies_option(command, request->copy_count);
+  const auto options = std::make_shared<CloneOptions>();
+  CLI::App& command =
+      add_command(group, "clone",
+                  "Create a thin volume from an image, or from a snapshot with its size and rates",
+                  [options](Format format) { clone_volume(*options, format); });
+  command.add_option("ORIGIN", options->request.origin, "VOLUME@SNAPSHOT, or an image's name")
+      ->required();
+  command.add_option("NAME", options->request.name, "The new volume's name")->required();
+  add_creation_options(command, options->request)->required(false);
+  command.add_option("--to-tenant", options->tenant,
+                     "Create it in this tenant, as an administrator");
 }
 
 void add_rollback_command(CLI::App& group) {
@@ -459,6 +457,51 @@ void print_nvme_attachment(const agent::AttachmentInfo& attachment, Format forma
 
 }  // namespace
 
+void print_volume(const VolumeInfo& volume, Format format) {
+  if (format == Format::kJson) return print_control_json(volume);
+  std::vector<Row> rows{
+      {"Name:", volume.name},
+      {"Tenant:", volume.tenant},
+      {"ID:", api::format_volume_id(volume.volume_id)},
+      {"Size:", fmt::format("{} ({} bytes)", config::format_size(volume.size_bytes),
+                            format_count(volume.size_bytes))},
+      {"Tier:", format_tier(volume)},
+      {"Copies:", format_count(volume.copy_count)},
+      {"Reservation:", format_count(volume.qos.reservation_iops) + " IOPS"},
+      {"Limits:",
+       fmt::format("{} IOPS, {}", format_count(volume.qos.limit_iops), format_bandwidth(volume))},
+      {"Weight:", format_count(volume.qos.weight)},
+      {"p99 budget:", config::format_duration(volume.p99_budget_us * 1us)},
+      {"Health:", std::string{to_string(volume.health)}},
+      {"Attached to:", format_holder(volume)}};
+  if (volume.standby_holder) rows.push_back({"In standby:", *volume.standby_holder});
+  if (!volume.host_names.empty())
+    rows.push_back({"Assigned to:", fmt::to_string(fmt::join(volume.host_names, ", "))});
+  for (const api::Label& label : volume.labels) rows.push_back({"Label:", format_label(label)});
+  if (volume.origin) rows.push_back({"Cloned from:", *volume.origin});
+  if (!volume.predecessors.empty())
+    rows.push_back({"Predecessors:", fmt::to_string(fmt::join(volume.predecessors, ", "))});
+  if (volume.successor) rows.push_back({"Keeps snapshots of:", *volume.successor});
+  if (volume.snapshot_count > 0)
+    rows.push_back({"Snapshots:", format_count(volume.snapshot_count)});
+  if (volume.is_update_pending) rows.push_back({"Pending:", format_pending_update(volume)});
+  rows.emplace_back();
+  print_table(rows);
+  print_stripes(volume);
+}
+
+CLI::Option* add_creation_options(CLI::App& command, api::CreateVolumeRequest& request) {
+  CLI::Option* size_option = add_size_option(command, request.size_bytes);
+  add_rate_options(command, request, [](api::Rate) {});
+  add_integer_option(command, "--stripes", request.stripe_count, 1, kStripeCountMax,
+                     "From 1 to 32; the default follows the size and the caps");
+  add_copies_option(command, request.copy_count);
+  command.add_option("--host", request.host_name,
+                     "Assign it to this compute host, and place it with that host's volumes");
+  add_label_option(command, request.labels);
+  return size_option;
+}
+
 void add_attach_flags(CLI::App& command, AttachFlags& flags) {
   command.add_flag("--force", flags.is_forced, "Take it from its holder, whose I/O then fails");
   command.add_flag("--tcp", flags.is_over_tcp,
@@ -502,6 +545,7 @@ void add_volume_commands(CLI::App& app) {
   CLI::App& group = add_group(app, "volume", "Create, attach, inspect, change and delete volumes");
   add_create_command(group);
   add_clone_command(group);
+  add_transfer_commands(group);
   add_rollback_command(group);
   add_update_command(group);
   add_resize_command(group);

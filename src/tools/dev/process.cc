@@ -75,8 +75,7 @@ int spawn_detached(const Command& command) {
       posix_spawnp(&pid, arguments[0], &actions, &attributes, arguments.data(), environ);
   if (error_number == ENOENT) {
     throw Error(StatusCode::kNotFound,
-                fmt::format("cannot run {}: it is not installed; scripts/build installs it",
-                            command.arguments[0]));
+                fmt::format("cannot run {}: it is not installed", command.arguments[0]));
   }
   if (error_number != 0) reactor::throw_system_error("run", command.arguments[0], error_number);
   return pid;

@@ -174,6 +174,21 @@ class VolumeTest(ManagerTest):
         update_quota(f"--size={usage['size_bytes'] + 3 * GIB}")
         self.assertEqual(3, get_free_gib())
 
+    def test_published_image_is_cloned_instead_of_copied(self):
+        image_service = fake_image.FakeImageService()
+        fake_image.mock_image_service(self)
+        image = image_service.create(
+            self.context, {"id": str(uuid.uuid4()), "disk_format": "raw", "status": "active",
+                           "container_format": "bare", "size": len(FIRST_DATA), "properties": {}})
+        Path("published.raw").write_bytes(FIRST_DATA)
+        self.query_keel("volume", "import", "golden", "published.raw")
+        self.query_keel("snapshot", "create", "golden@base")
+        self.query_keel("image", "publish", "golden@base", image["id"])
+        self.query_keel("volume", "delete", "golden", "--with-snapshots")
+        volume = self.create_volume(request_spec={"image_id": image["id"]})
+        self.assertEqual(image["id"], self.show_volume(volume)["origin"])
+        self.check_data(volume, FIRST_DATA)
+
     def test_image_is_copied_to_a_volume_and_back(self):
         image_service = fake_image.FakeImageService()
         image_service.temp_images = None  # The fake has a mock, instead of a cache of downloads.

@@ -44,11 +44,13 @@ KEEL_JSON_FIELDS(controller::DeletedAccount, volume_id, attachments, dropped_epo
 KEEL_JSON_FIELDS(controller::DeletedIoRecord, totals, accounts);
 KEEL_JSON_FIELDS(controller::PendingGroupRecord, barrier, lease_epoch, pause_us, is_aborted,
                  is_taken);
+KEEL_JSON_FIELDS(controller::ImageRecord, source_volume_id, source_snapshot_id, source_bytes,
+                 is_published, failure);
 KEEL_JSON_FIELDS(controller::VolumeRecord, name, tenant, volume_id, size_bytes, tier, qos,
                  volume_key, create_request_id, overrides, update_request_ids, interim_allocation,
                  lease, stripes, provenance, origin, is_reader, last_snapshot_id, snapshot_ids,
                  is_snapshot_pending, io, lineage, host_names, is_deleting, labels,
-                 pending_copy_count, pending_group);
+                 pending_copy_count, pending_group, image_key, image);
 KEEL_JSON_FIELDS(controller::SnapshotStripe, sequence, allocated_block_count, booked_block_count);
 KEEL_JSON_FIELDS(controller::GroupMembership, group_id, member_index, member_count, pause_us);
 KEEL_JSON_FIELDS(controller::SnapshotRecord, volume_id, snapshot_id, name, create_request_id,

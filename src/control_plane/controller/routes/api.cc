@@ -83,6 +83,8 @@ std::string Api::create_volume(const ApiRequest& request) {
   Creation creation{decode_identified_request<api::CreateVolumeRequest>(request), request.tenant};
   if (creation.request.host_name)
     authorize_request({.path = "a creation with host_name"}, request.token, request.query);
+  if (creation.request.origin_tenant)
+    authorize_request({.path = "a creation with origin_tenant"}, request.token, request.query);
   creation.check_access = [&](const Context& context) {
     Context scoped = scope_context(context, request);
     // The plan runs again after its commit, and then only describes the volume.

@@ -162,19 +162,28 @@ class KeelDriver(driver.VolumeDriver):  # type: ignore[misc]
         self._run_as_tenant("volume", "create", volume.name, *format_creation_options(volume))
 
     def create_volume_from_snapshot(self, volume: Volume, snapshot: Snapshot) -> None:
-        self._clone_snapshot(format_snapshot_name(snapshot), volume)
+        self._create_clone(format_snapshot_name(snapshot), volume)
 
     def create_cloned_volume(self, volume: Volume, src_vref: Volume) -> None:
         snapshot_name = f"{src_vref.name}@{TEMPORARY_SNAPSHOT_PREFIX}{volume.id}"
         self._delete_snapshot(snapshot_name)  # That of an interrupted call has older data.
         self._run_as_tenant("snapshot", "create", snapshot_name)
         try:
-            self._clone_snapshot(snapshot_name, volume)
+            self._create_clone(snapshot_name, volume)
         finally:
             self._delete_snapshot(snapshot_name)
 
-    def _clone_snapshot(self, snapshot_name: str, volume: Volume) -> None:
-        self._run_as_tenant("volume", "clone", snapshot_name, volume.name,
+    def clone_image(self, context: Context, volume: Volume, image_location: Any,
+                    image_meta: dict[str, Any], image_service: Any) -> tuple[None, bool]:
+        """Clones the Keel image that has the Glance image's ID as its name, if there is one."""
+        is_published = any(image["name"] == image_meta["id"] and not image["is_pending"]
+                           for image in self._run_keel("image", "list"))
+        if is_published:
+            self._create_clone(image_meta["id"], volume)
+        return None, is_published
+
+    def _create_clone(self, origin: str, volume: Volume) -> None:
+        self._run_as_tenant("volume", "clone", origin, volume.name,
                             *format_creation_options(volume))
 
     def delete_volume(self, volume: Volume) -> None:

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
+#include "control_plane/controller/logic/volumes/images.h"
 #include "keel/status.h"
 
 namespace keel::controller {
@@ -32,6 +33,10 @@ Transaction apply_request(const ClusterState& state, const api::TenantRequest& r
 Transaction plan_tenant_creation(const Context& context, const api::TenantRequest& request) {
   const ClusterState& state = context.state;
   api::validate_new_name("tenant name", request.name);
+  if (request.name == kImageTenant) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("tenant name \"{}\" is reserved; choose another name", request.name));
+  }
   if (state.get_tenants().contains(request.name)) {
     if (absl::c_linear_search(state.get_tenant(request.name).request_ids, request.request_id))
       return {};

@@ -30,6 +30,13 @@ security::WrappedKey generate_volume_key(const Context& context) {
                                         get_current_key_id(context));
 }
 
+void rewrap_keys(const security::ClusterKeys& keys, security::ClusterKeyId key_id,
+                 VolumeRecord& volume) {
+  volume.volume_key = keys.wrap_key(keys.unwrap_key(volume.volume_key), key_id);
+  if (volume.image_key)
+    volume.image_key = keys.wrap_key(keys.unwrap_key(*volume.image_key), key_id);
+}
+
 std::vector<VolumeId> find_volumes_to_rewrap(const Context& context) {
   std::vector<VolumeId> volume_ids;
   for (const auto& [name, volume] : context.state.get_volumes())
@@ -47,7 +54,7 @@ Transaction plan_key_rotation(const Context& context, std::span<const VolumeId> 
     const VolumeRecord* current = state.find_volume(volume_id);
     if (current == nullptr || current->volume_key.cluster_key_id == newest_id) continue;
     VolumeRecord volume = *current;
-    volume.volume_key = keys.wrap_key(keys.unwrap_key(volume.volume_key), newest_id);
+    rewrap_keys(keys, newest_id, volume);
     transaction.push_back(state.make_write(std::move(volume)));
     if (transaction.size() == kTransactionVolumeCountMax) break;
   }

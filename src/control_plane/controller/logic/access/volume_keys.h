@@ -17,6 +17,10 @@ std::set<security::ClusterKeyId> list_missing_key_ids(const ClusterState& state,
 // must rewrite the admission record, so that it conflicts with a rotation.
 security::WrappedKey generate_volume_key(const Context& context);
 
+// Wraps the volume's key and its image's with another cluster key.
+void rewrap_keys(const security::ClusterKeys& keys, security::ClusterKeyId key_id,
+                 VolumeRecord& volume);
+
 // Returns the volumes whose keys are not wrapped by the newest cluster key.
 std::vector<VolumeId> find_volumes_to_rewrap(const Context& context);
 // Makes the newest cluster key the current one, and wraps the keys of `volume_ids` with it. That

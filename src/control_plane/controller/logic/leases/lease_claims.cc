@@ -12,6 +12,7 @@
 #include "control_plane/controller/logic/repair/conversion.h"
 #include "control_plane/controller/logic/restore/logged_volumes.h"
 #include "control_plane/controller/logic/restore/restored_name.h"
+#include "control_plane/controller/logic/volumes/images.h"
 #include "control_plane/controller/logic/volumes/volume_settings.h"
 #include "keel/status.h"
 
@@ -69,7 +70,7 @@ VolumeRecord build_volume(const Context& context, const wire::Lease& claim) {
       !find_name_error("volume_name", claim.volume_name) && !is_taken(claim.volume_name);
   const std::string restored_name =
       choose_restored_name(api::format_volume_id(claim.volume_id), is_taken);
-  return {
+  VolumeRecord volume{
       .name = is_name_free ? claim.volume_name : restored_name,
       .tenant = claim.tenant,
       .volume_id = claim.volume_id,
@@ -78,6 +79,10 @@ VolumeRecord build_volume(const Context& context, const wire::Lease& claim) {
       .create_request_id = restored_name,
       .origin = build_origin(context.state, claim),
       .lineage = build_lineage(context.state, claim)};
+  if (claim.image_key)
+    volume.image_key =
+        context.cluster_keys->wrap_key(*claim.image_key, get_current_key_id(context));
+  return volume;
 }
 
 // A grant does not name its tier, but tiers differ in their budgets. While an increase waits for
@@ -317,8 +322,10 @@ Transaction plan_claims(const Context& context, std::span<const api::HolderRepor
       continue;
     }
     const VolumeRecord* volume = state.find_volume(claim->volume_id);
-    // A former holder of a deleted volume is fenced.
-    if (volume == nullptr && is_deleted_volume(state, capability)) continue;
+    // A former holder of a deleted volume is fenced, and so is the copy into an unknown image.
+    if (volume == nullptr &&
+        (is_deleted_volume(state, capability) || claim->tenant == kImageTenant))
+      continue;
     if (volume == nullptr) return plan_volume_recovery(context, report);
     transaction.push_back(state.make_write(apply_claim(context, report, *volume)));
   }

@@ -303,6 +303,7 @@ wire::Lease build_lease(const Context& context, const VolumeRecord& volume) {
                     .volume_name = volume.name,
                     .tenant = volume.tenant};
   lease.stripes = build_grants(context, volume);
+  if (volume.image_key) lease.image_key = context.cluster_keys->unwrap_key(*volume.image_key);
   if (volume.lineage) lease.lineage_id = volume.lineage->lineage_id;
   if (volume.is_reader) lease.base_snapshots = list_base_snapshots(context.state, volume);
   return lease;

@@ -33,7 +33,7 @@ RecordPage select_volume_page(const Context& context, const PageRequest& request
   };
   RecordPage page;
   for (; has_entry() && page.volumes.size() < request.volume_count_max; ++entry)
-    if (!entry->second->is_reader && !entry->second->is_predecessor() &&
+    if (!entry->second->is_reader && !entry->second->is_predecessor() && !entry->second->image &&
         context.is_visible(*entry->second))
       page.volumes.push_back(entry->second.get());
   if (has_entry()) {

@@ -28,6 +28,14 @@ std::uint64_t get_snapshot_bytes(const VolumeRecord& volume, const StripeRecord&
          volume.snapshot_ids.size() * (get_map_bytes(stripe_data_bytes) + kPartialPageBytes);
 }
 
+// An image volume is written once, so it needs space only for its source's data.
+std::uint64_t limit_image_bytes(const VolumeRecord& volume, const StripeRecord& stripe,
+                                std::uint64_t stripe_data_bytes) {
+  return std::min(stripe_data_bytes, volume.has_replicated_snapshot(stripe)
+                                         ? stripe.snapshot_block_count * kBlockBytes
+                                         : volume.image->source_bytes);
+}
+
 Demand get_demand_for_size(const VolumeRecord& volume, const StripeRecord& stripe,
                            std::uint32_t slot, std::uint64_t size_bytes) {
   if (volume.is_reader) return {.is_witness = stripe.get_layout().is_witness(slot)};
@@ -35,10 +43,17 @@ Demand get_demand_for_size(const VolumeRecord& volume, const StripeRecord& strip
   const std::uint64_t stripe_count = volume.stripes.size();
   const std::uint64_t base_iops = divide_rounding_up(volume.qos.reservation_iops, stripe_count);
   const std::uint64_t data_bytes = get_stripe_block_count(size_bytes, volume) * kBlockBytes;
-  const std::uint64_t stripe_bytes = data_bytes + get_map_bytes(data_bytes);
-  const std::uint64_t snapshot_bytes = get_snapshot_bytes(volume, stripe, data_bytes);
+  const std::uint64_t stripe_bytes =
+      (volume.image ? limit_image_bytes(volume, stripe, data_bytes) : data_bytes) +
+      get_map_bytes(data_bytes);
+  const std::uint64_t snapshot_bytes =
+      volume.image ? 0 : get_snapshot_bytes(volume, stripe, data_bytes);
   const std::uint64_t reserved_bytes = shard::kReservedBlocksPerMember * kBlockBytes;
   if (stripe.get_layout().is_witness(slot)) {
+    if (volume.image && volume.has_replicated_snapshot(stripe))
+      return {.is_witness = true,
+              .survives_two_failures = survives_two_failures,
+              .bytes = reserved_bytes};
     const std::uint64_t quota_bytes = stripe_bytes / shard::kWitnessQuotaDivisor;
     return {.is_witness = true,
             .survives_two_failures = survives_two_failures,

@@ -235,8 +235,8 @@ std::optional<std::uint32_t> Placer::find_exceeded_replica(const VolumeRecord& v
   return std::nullopt;
 }
 
-void Placer::place_clone_witness(VolumeRecord& clone, std::size_t stripe_index,
-                                 std::uint32_t slot) {
+void Placer::place_clone_witness(VolumeRecord& clone, std::size_t stripe_index, std::uint32_t slot,
+                                 bool is_grouped) {
   StripeRecord& stripe = clone.stripes[stripe_index];
   Member& member = stripe.members[slot];
   const Search search = start_search(clone, stripe, slot);
@@ -246,17 +246,17 @@ void Placer::place_clone_witness(VolumeRecord& clone, std::size_t stripe_index,
   const FamilyKey family_key = make_family_key(clone, stripe_index, slot);
   load_family_stores(family_key).try_emplace(member.store_id);
   const Target* witness = find_family_target(search, family_key, [&](const Target& option) {
-    return is_admitted(option) &&
+    return is_grouped && is_admitted(option) &&
            get_booked_share(context_, *option.store, option.get_booking()) <= kFamilyBookedShareMax;
   });
   if (witness == nullptr) witness = find_target(search, is_admitted);
   if (witness != nullptr) member = {member.member_id, witness->store->get_id()};
 }
 
-void Placer::place_clone(VolumeRecord& clone) {
+void Placer::place_clone(VolumeRecord& clone, bool groups_witnesses) {
   for (std::size_t index = 0; index < clone.stripes.size(); ++index) {
     for (const std::uint32_t slot : clone.stripes[index].get_layout().get_witnesses())
-      place_clone_witness(clone, index, slot);
+      place_clone_witness(clone, index, slot, groups_witnesses);
     book_stripes(clone, {&clone.stripes[index], 1}, &Booking::add_demand);
   }
   require_space(clone, "a clone starts on its parent's shards, and");

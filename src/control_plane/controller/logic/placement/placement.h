@@ -38,9 +38,9 @@ class Placer {
   void relocate_volume(VolumeRecord& volume);
 
   // Admits a clone whose members are on its parent's stores, and gives it other witnesses if those
-  // stores are filling up. If the stores lack the IOPS, the clone starts without its
-  // reservation and moves. Throws like place_volume.
-  void place_clone(VolumeRecord& clone);
+  // stores are filling up, or without `groups_witnesses`. If the stores lack the IOPS, the clone
+  // starts without its reservation and moves. Throws like place_volume.
+  void place_clone(VolumeRecord& clone, bool groups_witnesses = true);
   // Afterwards a store's IOPS count as exceeded even if the transaction does not raise them. The
   // stores of a volume with a pending increase are already booked with that increase.
   void disallow_existing_excess() { allows_existing_excess_ = false; }
@@ -126,7 +126,8 @@ class Placer {
   std::optional<std::uint32_t> find_exceeded_replica(const VolumeRecord& volume,
                                                      const StripeRecord& stripe, std::uint32_t slot,
                                                      const StoreEntry& store);
-  void place_clone_witness(VolumeRecord& clone, std::size_t stripe_index, std::uint32_t slot);
+  void place_clone_witness(VolumeRecord& clone, std::size_t stripe_index, std::uint32_t slot,
+                           bool is_grouped);
   void move_excess_members(VolumeRecord& volume);
   // Books the stripe with three copies and returns it. The new replica's store satisfies
   // `is_ready`.

@@ -1,5 +1,6 @@
 #include "control_plane/controller/logic/restore/restored_records.h"
 
+#include "control_plane/controller/logic/access/volume_keys.h"
 #include "control_plane/controller/logic/restore/restore.h"
 #include "control_plane/controller/logic/restore/restored_name.h"
 #include "control_plane/controller/logic/volumes/rollback.h"
@@ -62,7 +63,10 @@ void RestoredRecords::add_volume(VolumeRecord volume, Revision revision) {
   if (volumes_.contains(volume_id)) return;
   VolumeRecord* current = find_current_volume(volume.get_lineage_id(), volume.tenant);
   // A lineage has one key, and the backup's copy needs no later cluster key.
-  if (current != nullptr) volume.volume_key = current->volume_key;
+  if (current != nullptr) {
+    volume.volume_key = current->volume_key;
+    volume.image_key = current->image_key;
+  }
   if (!volume.is_predecessor()) {
     // The predecessor stays even without snapshots, because the backup may lack some.
     if (current != nullptr) volume.name = split_lineage(*current, volume_id, "").name;
@@ -145,9 +149,9 @@ Records RestoredRecords::finish_records(const security::ClusterKeys& keys) && {
     record = prepare_restored_record(std::move(record), backup_revision_);
   const auto* cluster_key = find_record<ClusterKeyRecord>(records_, kClusterKeyKey);
   const auto store_volume = [&](VolumeRecord& volume) {
-    const wire::VolumeKey volume_key = keys.unwrap_key(volume.volume_key);
-    if (cluster_key != nullptr)
-      volume.volume_key = keys.wrap_key(volume_key, cluster_key->current_id);
+    rewrap_keys(keys,
+                cluster_key != nullptr ? cluster_key->current_id : volume.volume_key.cluster_key_id,
+                volume);
     // The backup may have given the name to a volume that has been deleted or renamed since.
     const auto is_taken = [&](const std::string& name) {
       const std::string key = std::string{kVolumeKeyPrefix} + qualify_name(volume.tenant, name);

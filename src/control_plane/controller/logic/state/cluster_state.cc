@@ -616,9 +616,10 @@ std::uint64_t ClusterState::get_family_size(VolumeId family_id) const {
 
 void ClusterState::index_usage(const VolumeRecord& volume, bool is_added) {
   api::TenantUsage& usage = tenant_usages_[volume.tenant];
+  adjust_count(family_sizes_, volume.get_family_id(), 1 + volume.snapshot_ids.size(), is_added);
+  if (volume.image) return adjust_counter(usage.volume_count, 1, is_added);
   adjust_counter(volume_totals_.snapshot_count, volume.snapshot_ids.size(), is_added);
   adjust_counter(usage.snapshot_count, volume.snapshot_ids.size(), is_added);
-  adjust_count(family_sizes_, volume.get_family_id(), 1 + volume.snapshot_ids.size(), is_added);
   if (volume.is_predecessor()) return;
 
   adjust_counter(volume_totals_.volume_count, 1, is_added);

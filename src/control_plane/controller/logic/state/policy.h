@@ -28,6 +28,9 @@ struct Policy {
   double space_overcommit = 1;
   // The volumes of a compute host share this many stores, and more if they have many members.
   std::uint32_t stores_per_host = 24;
+  // Copies a snapshot to further stores once its clones crowd or fill its own. It needs an
+  // ImageBuilder, so only the daemon turns it on by default. See journal/images.md.
+  bool spreads_clones = false;
   api::RecoverySettings recovery;  // These settings apply until the first update through the API.
 
   // A node is down after this long without a heartbeat,

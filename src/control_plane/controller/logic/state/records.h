@@ -317,6 +317,15 @@ struct PendingGroupRecord {
   bool is_taken = false;  // After the release, a holder has reported the snapshot on every stripe.
 };
 
+// Makes a volume an image volume. See images.h.
+struct ImageRecord {
+  VolumeId source_volume_id{};
+  SnapshotId source_snapshot_id{};
+  std::uint64_t source_bytes = 0;  // An upper bound of the source's data.
+  bool is_published = false;
+  std::optional<std::string> failure{};  // Why the copy has been given up.
+};
+
 struct VolumeRecord {
   std::string name;
   std::string tenant = api::kDefaultTenant;
@@ -348,6 +357,9 @@ struct VolumeRecord {
   // The stripes are being converted to this count, each by itself. See conversion.h.
   std::optional<std::uint32_t> pending_copy_count;
   std::optional<PendingGroupRecord> pending_group;  // Only with is_snapshot_pending.
+  // See wire::Lease. The same cluster key wraps it and volume_key.
+  std::optional<security::WrappedKey> image_key;
+  std::optional<ImageRecord> image;
 
   bool is_assigned_to(std::string_view host_name) const {
     return std::ranges::count(host_names, host_name) > 0;
@@ -373,6 +385,11 @@ struct VolumeRecord {
   SnapshotId get_last_complete_snapshot_id() const {
     const bool is_taken = !is_snapshot_pending || (pending_group && pending_group->is_taken);
     return static_cast<SnapshotId>(to_integer(last_snapshot_id) - (is_taken ? 0 : 1));
+  }
+  // Returns whether the oldest snapshot is complete, and all replicas of `stripe` have had it.
+  bool has_replicated_snapshot(const StripeRecord& stripe) const {
+    return !snapshot_ids.empty() && !is_pending(snapshot_ids.front()) &&
+           stripe.replicated_snapshot_id >= snapshot_ids.front();
   }
   void end_pending_snapshot() {
     is_snapshot_pending = false;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "control_plane/controller/logic/access/volume_keys.h"
 #include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/volumes/snapshots.h"
 #include "keel/status.h"
@@ -74,7 +75,12 @@ void inherit_snapshot(const Context& context, const SnapshotRecord& snapshot, Vo
                   .volume_id = parent.volume_id,
                   .snapshot_id = snapshot.snapshot_id,
                   .family_id = parent.get_family_id()};
-  clone.volume_key = parent.volume_key;
+  clone.image_key = parent.image_key;
+  if (parent.image && !clone.is_reader) {
+    rewrap_keys(*context.cluster_keys, clone.volume_key.cluster_key_id, clone);
+  } else {
+    clone.volume_key = parent.volume_key;
+  }
   // The clone's sequences must be higher than those in the snapshot.
   clone.lease.epoch = parent.lease.epoch;
   clone.stripes.resize(parent.stripes.size());

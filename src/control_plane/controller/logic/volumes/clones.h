@@ -14,7 +14,8 @@ namespace keel::controller {
 // witness of a clone does not get the blocks that its parent's witness keeps for a stale replica.
 void check_replicated(const ClusterState& state, const SnapshotRecord& snapshot);
 
-// Gives `clone` the key, the stripes and the stores of the snapshot's volume.
+// Gives `clone` the keys, the stripes and the stores of the snapshot's volume. The writable clone
+// of an image volume keeps its own volume_key.
 void inherit_snapshot(const Context& context, const SnapshotRecord& snapshot, VolumeRecord& clone);
 // Gives `reader` the tier, the caps and the weight of `volume`, and no reservation.
 void inherit_rates(const VolumeRecord& volume, VolumeRecord& reader);

@@ -192,6 +192,7 @@ VolumeRecord split_lineage(VolumeRecord& volume, VolumeId successor_id,
                          .io = {.totals = std::exchange(volume.io.totals, {})},
                          .lineage = LineageRecord{volume.get_lineage_id(), request_id},
                          .host_names = std::exchange(volume.host_names, {})};
+  successor.image_key = volume.image_key;
   successor.labels = std::exchange(volume.labels, {});
   volume.name = format_predecessor_name(volume.volume_id);
   volume.size_bytes = volume.get_granted_allocation().size_bytes;

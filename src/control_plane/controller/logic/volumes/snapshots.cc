@@ -6,6 +6,7 @@
 #include "control_plane/controller/logic/access/tenants.h"
 #include "control_plane/controller/logic/placement/placement.h"
 #include "control_plane/controller/logic/volumes/clones.h"
+#include "control_plane/controller/logic/volumes/images.h"
 #include "control_plane/controller/logic/volumes/snapshot_groups.h"
 #include "control_plane/controller/logic/volumes/volumes.h"
 #include "keel/status.h"
@@ -58,7 +59,8 @@ void check_no_reader(const ClusterState& state, VolumeId volume_id,
                      std::span<const SnapshotId> snapshot_ids) {
   for (const VolumeId clone_id : state.get_clone_ids(volume_id)) {
     const VolumeRecord& clone = *state.find_volume(clone_id);
-    if (clone.is_reader && std::ranges::binary_search(snapshot_ids, clone.origin->snapshot_id)) {
+    if (clone.is_reader && !is_image_reader(clone) &&
+        std::ranges::binary_search(snapshot_ids, clone.origin->snapshot_id)) {
       throw Error(StatusCode::kConflict,
                   fmt::format("snapshot \"{}\" is attached to \"{}\"; detach it first, after "
                               "`keel snapshot attach --force` if that holder is gone",
@@ -199,6 +201,11 @@ Transaction plan_joint_deletion(const ClusterState& state,
                                 std::span<const SnapshotRecord* const> snapshots) {
   Transaction transaction;
   for (const SnapshotRecord* snapshot : snapshots) add_deletion(state, *snapshot, transaction);
+  for (const SnapshotRecord* snapshot : snapshots) {
+    Transaction deletion =
+        plan_image_reader_deletion(state, snapshot->volume_id, {&snapshot->snapshot_id, 1});
+    if (!deletion.empty()) return deletion;
+  }
   return state.add_releases(std::move(transaction));
 }
 

@@ -8,6 +8,7 @@
 #include "control_plane/controller/logic/repair/conversion.h"
 #include "control_plane/controller/logic/repair/replacement.h"
 #include "control_plane/controller/logic/volumes/clones.h"
+#include "control_plane/controller/logic/volumes/images.h"
 #include "control_plane/controller/logic/volumes/labels.h"
 #include "control_plane/controller/logic/volumes/volume_rename.h"
 #include "control_plane/controller/logic/volumes/volume_settings.h"
@@ -111,7 +112,7 @@ Transaction plan_dependent_updates(const ClusterState& state, const VolumeRecord
     }
     for (const VolumeId clone_id : state.get_clone_ids(owner->volume_id)) {
       const VolumeRecord& current = *state.find_volume(clone_id);
-      if (!current.is_reader) continue;
+      if (!current.is_reader || is_image_reader(current)) continue;
       VolumeRecord reader = current;
       inherit_rates(volume, reader);
       if (reader.qos == current.qos && reader.tier.name == current.tier.name) continue;

@@ -9,8 +9,9 @@
 #include "control_plane/controller/logic/access/volume_keys.h"
 #include "control_plane/controller/logic/monitoring/status.h"
 #include "control_plane/controller/logic/placement/placement.h"
-#include "control_plane/controller/logic/repair/conversion.h"
+#include "control_plane/controller/logic/volumes/clone_placement.h"
 #include "control_plane/controller/logic/volumes/clones.h"
+#include "control_plane/controller/logic/volumes/images.h"
 #include "control_plane/controller/logic/volumes/labels.h"
 #include "control_plane/controller/logic/volumes/snapshots.h"
 #include "control_plane/controller/logic/volumes/volume_settings.h"
@@ -26,17 +27,6 @@ constexpr std::uint64_t kStripeIops = 16'000;
 constexpr std::uint64_t kStripeBytesPerSecond = std::uint64_t{250} << 20;
 // Bounds the time for which a preview holds the state's lock.
 constexpr std::uint32_t kPreviewStripeCountMax = 1000;
-
-std::uint32_t choose_stripe_count(const ClusterState& state, const VolumeRecord& volume) {
-  // More stripes than shards add no throughput.
-  const std::uint64_t count_for_caps = std::min<std::uint64_t>(
-      std::max(divide_rounding_up(volume.qos.limit_iops, kStripeIops),
-               divide_rounding_up(volume.qos.limit_bytes_per_second, kStripeBytesPerSecond)),
-      state.get_store_ids().size());
-  return std::min<std::uint64_t>(
-      {std::max(count_for_caps, divide_rounding_up(volume.size_bytes, kStripeBytes)),
-       divide_rounding_up(volume.size_bytes, kChunkBytes), kStripeCountMax});
-}
 
 // Returns the validated record of a new volume, without its members.
 VolumeRecord build_empty_volume(const Context& context, const api::CreateVolumeRequest& request) {
@@ -57,25 +47,32 @@ VolumeRecord build_empty_volume(const Context& context, const api::CreateVolumeR
   update_labels(volume.labels, request.labels);
   volume.tier = get_tier(context.policy, request.tier.value_or(context.policy.default_tier));
   volume.qos = apply_overrides(volume.tier.qos, volume.overrides);
-  const std::uint32_t stripe_count =
-      request.stripe_count.value_or(choose_stripe_count(context.state, volume));
+  const std::uint32_t stripe_count = request.stripe_count.value_or(
+      choose_stripe_count(context.state, volume.size_bytes, volume.qos));
   validate_range("stripe_count", stripe_count, 1, kStripeCountMax);
   const QuorumLayout layout{choose_copy_count(context, request.copy_count, volume.tier)};
   volume.stripes.assign(stripe_count, make_stripe(layout));
   return volume;
 }
 
-// Returns the validated record of a new clone, without its witnesses.
-VolumeRecord build_clone(const Context& context, api::CreateVolumeRequest request) {
-  const SnapshotRecord& snapshot =
-      get_complete_snapshot(context, api::parse_snapshot_name(request.origin.value()));
+const SnapshotRecord& get_origin(const Context& context, const api::CreateVolumeRequest& request) {
+  const std::string& name = request.origin.value();
+  if (!api::split_snapshot_name(name)) return get_image_snapshot(context.state, name);
+  if (request.origin_tenant) context.state.get_tenant(*request.origin_tenant);
+  return get_complete_snapshot(
+      request.origin_tenant ? context.with_tenant(*request.origin_tenant) : context,
+      api::parse_snapshot_name(name));
+}
+
+CloneDraft build_clone(const Context& context, api::CreateVolumeRequest request) {
+  const SnapshotRecord& snapshot = get_origin(context, request);
   const VolumeRecord& parent = get_snapshot_volume(context.state, snapshot);
   if (request.size_bytes == 0) request.size_bytes = snapshot.size_bytes;
   validate_range("size_bytes", request.size_bytes, snapshot.size_bytes, kVolumeBytesMax);
-  if (request.stripe_count) {
-    throw Error(StatusCode::kInvalidArgument,
-                "a clone has its parent's stripes; omit stripe_count");
-  }
+  if (parent.image) return {build_empty_volume(context, request), snapshot, *request.origin};
+
+  if (!request.stripe_count && parent.tenant == context.tenant)
+    request.stripe_count = snapshot.stripes.size();
   const std::optional<std::uint32_t> requested_copy_count =
       std::exchange(request.copy_count, std::nullopt);
   if (!request.tier && context.may_override_rates) {
@@ -88,13 +85,10 @@ VolumeRecord build_clone(const Context& context, api::CreateVolumeRequest reques
     inherit_override(request.weight, parent.overrides.weight);
   }
   if (!request.tier) request.tier = parent.tier.name;
-  check_family_size(context.state, parent);
   VolumeRecord clone = build_empty_volume(context, request);
-  check_replicated(context.state, snapshot);
-  inherit_snapshot(context, snapshot, clone);
-  set_target_copy_count(clone, choose_copy_count(context, requested_copy_count, clone.tier,
-                                                 &context.state.get_current_volume(parent)));
-  return clone;
+  const QuorumLayout layout{choose_copy_count(context, requested_copy_count, clone.tier, &parent)};
+  std::ranges::fill(clone.stripes, make_stripe(layout));
+  return {std::move(clone), snapshot, *request.origin};
 }
 
 const VolumeRecord* find_renamed_volume(const Context& context,
@@ -110,13 +104,10 @@ const VolumeRecord* find_renamed_volume(const Context& context,
   return nullptr;
 }
 
-// Returns the record of a new volume, which the placer and its tenant's `increase` then include.
-// `planned_count` volumes are admitted already, but not in the state.
-VolumeRecord admit_volume(const Context& context, const api::CreateVolumeRequest& request,
-                          absl::FunctionRef<Placer&()> get_placer, api::TenantUsage& increase,
-                          std::size_t planned_count) {
-  VolumeRecord volume =
-      request.origin ? build_clone(context, request) : build_empty_volume(context, request);
+// Adds a new volume to its tenant's `increase`. `planned_count` volumes are admitted already, but
+// not in the state.
+void check_limits(const Context& context, const VolumeRecord& volume, api::TenantUsage& increase,
+                  std::size_t planned_count) {
   const api::Allocation allocation = volume.get_quota_allocation();
   increase = {increase.volume_count + 1, increase.size_bytes + allocation.size_bytes,
               increase.reservation_iops + allocation.reservation_iops};
@@ -125,12 +116,43 @@ VolumeRecord admit_volume(const Context& context, const api::CreateVolumeRequest
     throw Error(StatusCode::kInsufficientCapacity,
                 fmt::format("the cluster has its maximum of {} volumes", kVolumeCountMax));
   }
-  volume.origin ? get_placer().place_clone(volume) : get_placer().place_volume(volume);
-  if (volume.pending_copy_count == kCopyCountMax) get_placer().admit_third_copies(volume);
+}
+
+CloneDraft draft_clone(const Context& context, const api::CreateVolumeRequest& request,
+                       api::TenantUsage& increase, std::size_t planned_count) {
+  CloneDraft draft = build_clone(context, request);
+  check_limits(context, draft.volume, increase, planned_count);
+  return draft;
+}
+
+// Returns the record of a new volume, which the placer and its tenant's `increase` then include. A
+// clone forks from its origin itself.
+VolumeRecord admit_volume(const Context& context, const api::CreateVolumeRequest& request,
+                          absl::FunctionRef<Placer&()> get_placer, api::TenantUsage& increase,
+                          std::size_t planned_count) {
+  if (request.origin) {
+    const CloneDraft draft = draft_clone(context, request, increase, planned_count);
+    return fork_clone(context, draft, draft.origin, get_placer());
+  }
+  VolumeRecord volume = build_empty_volume(context, request);
+  check_limits(context, volume, increase, planned_count);
+  get_placer().place_volume(volume);
   return volume;
 }
 
 }  // namespace
+
+std::uint32_t choose_stripe_count(const ClusterState& state, std::uint64_t size_bytes,
+                                  const qos::Settings& qos) {
+  // More stripes than shards add no throughput.
+  const std::uint64_t count_for_caps = std::min<std::uint64_t>(
+      std::max(divide_rounding_up(qos.limit_iops, kStripeIops),
+               divide_rounding_up(qos.limit_bytes_per_second, kStripeBytesPerSecond)),
+      state.get_store_ids().size());
+  return std::min<std::uint64_t>(
+      {std::max(count_for_caps, divide_rounding_up(size_bytes, kStripeBytes)),
+       divide_rounding_up(size_bytes, kChunkBytes), kStripeCountMax});
+}
 
 const VolumeRecord& select_volume(const Context& context, std::string_view name,
                                   std::optional<VolumeId> volume_id) {
@@ -184,13 +206,24 @@ Transaction plan_creations(const Context& context, std::span<Creation* const> cr
         creation->volume = describe_volume(context, *volume);
         continue;
       }
-      VolumeRecord volume = admit_volume(tenant_context, creation->request, get_placer,
-                                         increases[creation->tenant], names.size());
+      api::TenantUsage& increase = increases[creation->tenant];
+      CreationPlan plan =
+          creation->request.origin
+              ? plan_clone(context,
+                           draft_clone(tenant_context, creation->request, increase, names.size()),
+                           placer, transaction)
+              : CreationPlan{admit_volume(tenant_context, creation->request, get_placer, increase,
+                                          names.size())};
+      const bool changes_caches = !plan.cache_writes.empty();
+      std::ranges::move(plan.cache_writes, std::back_inserter(transaction));
+      if (!plan.volume) break;
+      VolumeRecord& volume = *plan.volume;
       has_large_record |= volume.origin || !volume.labels.empty();
       if (volume.origin) add_parent_condition(state, volume, transaction);
       transaction.push_back(state.make_write(std::move(volume)));
       names.insert(name);
-      if (has_large_record && transaction.size() >= kTransactionVolumeCountMax) break;
+      if (changes_caches || (has_large_record && transaction.size() >= kTransactionVolumeCountMax))
+        break;
     } catch (const Error& error) {
       // A refusal must rest on committed bookings alone.
       if (!transaction.empty()) break;

@@ -23,12 +23,17 @@ struct Creation {
   api::VolumeInfo volume;
 };
 
+// Returns the default for a new volume.
+std::uint32_t choose_stripe_count(const ClusterState& state, std::uint64_t size_bytes,
+                                  const qos::Settings& qos);
+
 // Returns the tenant's volume with `volume_id` if that is present, and otherwise the one with
 // `name`. Throws Error with kNotFound.
 const VolumeRecord& select_volume(const Context& context, std::string_view name,
                                   std::optional<VolumeId> volume_id);
 
-// Plans up to kTransactionVolumeCountMax creations, each of which may be refused by itself.
+// Plans up to kTransactionVolumeCountMax creations, each of which may be refused by itself. A clone
+// may first need a transaction that creates caches of its origin.
 Transaction plan_creations(const Context& context, std::span<Creation* const> creations);
 // Plans one creation, and throws its refusal.
 Transaction plan_create(const Context& context, const api::CreateVolumeRequest& request);

@@ -1,0 +1,123 @@
+"""Published images, and clones with another tenant, stripe count or stores than their origin."""
+
+from api_client import ApiClient, create_tenant
+from checked_disk import CheckedDisk, create_filled_volume
+from harness import MIB, wait_until
+
+
+class Contents:
+    """What each volume and snapshot must hold. Names are (tenant, name)."""
+
+    def __init__(self, cluster, size="8MiB"):
+        self.cluster = cluster
+        self.data = {("default", "data@base"): create_filled_volume(cluster, size).expected_data}
+        cluster.detach_and_wait_until_clean("data")
+        cluster.run_keel("snapshot", "create", "data@base")
+
+    def check_volume(self, key, origin_key=None, write_count=0):
+        tenant, name = key
+        disk = CheckedDisk(self.cluster.attach_volume(name, f"--tenant={tenant}"))
+        if origin_key:
+            self.data[key] = self.data[origin_key].ljust(len(disk.expected_data), b"\0")
+        disk.expected_data = self.data[key]
+        disk.generator.seed(f"{key} {len(self.data)}")
+        disk.write_random_blocks(write_count)
+        if write_count:
+            disk.write_range(disk.generator.randrange(MIB), 700)
+        disk.verify_volume()
+        self.cluster.detach_volume(name, f"--tenant={tenant}")
+
+
+BASE = ("default", "data@base")
+
+
+def test_image_stays_intact_in_all_descendants_of_its_clones(start_cluster):
+    cluster = start_cluster(nodes=6, media="ram")
+    contents = Contents(cluster)
+    acme, other = create_tenant(cluster, "acme"), create_tenant(cluster, "other")
+    image = cluster.query_json("image", "publish", "data@base", "debian")
+    assert (image["size_bytes"], image["is_pending"]) == (8 * MIB, False)
+    cluster.run_keel("volume", "delete", "data", "--with-snapshots")
+    assert [image["name"] for image in acme.query_json("image", "list")] == ["debian"]
+
+    acme.run_keel("volume", "clone", "debian", "vm")
+    wide = other.query_json("volume", "clone", "debian", "vm", "--stripes=3", "--size=9MiB")
+    assert (wide["stripe_count"], wide["origin"]) == (3, "debian")
+    for tenant in "acme", "other":
+        contents.check_volume((tenant, "vm"), BASE, write_count=50)
+
+    acme.run_keel("snapshot", "create", "vm@monday")
+    monday = ("acme", "vm@monday")
+    contents.data[monday] = contents.data["acme", "vm"].copy()
+    contents.check_volume(("acme", "vm"), write_count=50)
+    acme.run_keel("volume", "clone", "vm@monday", "child")
+    cluster.run_keel("volume", "clone", "vm@monday", "gift", "--tenant=acme", "--to-tenant=other")
+    acme.run_keel("volume", "rollback", "vm@monday")
+    for key in ("acme", "child"), ("other", "gift"), ("acme", "vm"):
+        contents.check_volume(key, monday, write_count=50)
+
+    # The clones keep the image's blocks through a conversion, a move and a rebuild.
+    cluster.run_keel("image", "delete", "debian")
+    cluster.run_keel("volume", "update", "child", "--tenant=acme", "--copies=3", "--wait=150")
+    stripe, = other.query_json("volume", "show", "gift")["stripes"]
+    cluster.run_keel("node", "drain", stripe["members"][0]["node_name"], "--wait=150")
+    cluster.wipe_node(stripe["members"][1]["node_name"])
+    cluster.wait_until_healthy()
+    for key in contents.data.keys() - {BASE}:
+        contents.check_volume(key)
+    assert len(cluster.query_json("volume", "list", "--all-tenants")) == 4
+
+
+def test_clones_of_a_snapshot_spread_over_the_nodes_and_stay_thin(start_cluster):
+    cluster = start_cluster(nodes=4, media="ram")
+    contents = Contents(cluster)
+    names = [f"clone-{index}" for index in range(12)]
+    for name in names:
+        cluster.run_keel("volume", "clone", "data@base", name)
+    assert len({node for name in names for node in cluster.get_stripe_nodes(name)[:2]}) == 4
+    cluster.run_keel("volume", "delete", "data", "--with-snapshots")
+    for name in names:
+        contents.check_volume(("default", name), BASE, write_count=5)
+
+    def get_used_bytes():
+        return cluster.query_json("cluster", "status")["used_bytes"]
+    wait_until(lambda: 4 * 8 * MIB < get_used_bytes() < 5 * 8 * MIB, "each node has one copy")
+    for name in names:
+        cluster.run_keel("volume", "delete", name)
+    wait_until(lambda: get_used_bytes() < 4 * MIB, "the cache is deleted with its snapshot")
+
+
+def test_only_an_administrator_passes_data_to_another_tenant(start_cluster):
+    cluster = start_cluster(media="ram")
+    Contents(cluster, "1MiB")
+    acme = create_tenant(cluster, "acme")
+    request = {"name": "stolen", "origin": "data@base", "origin_tenant": "default"}
+    assert acme.call_api("post", "/v1/volumes", request)[0] == 403
+    image = cluster.query_json("image", "publish", "data@base", "debian")
+    assert acme.call_api("delete", "/v1/volume", volume_id=image["volume_id"])[0] == 200
+    assert cluster.query_json("image", "list") == [image]
+    for command in [("volume", "attach", "debian", "--tenant=@images"),
+                    ("tenant", "create", "@images"),
+                    ("image", "publish", "data@base", "debian"),
+                    ("image", "publish", "data@base", "a@b"),
+                    ("volume", "clone", "missing", "vm")]:
+        cluster.run_keel(*command, expected_exit_code=1)
+
+
+def test_restarted_controller_finishes_an_interrupted_publication(start_cluster):
+    cluster = start_cluster(nodes=3, media="ram")
+    contents = Contents(cluster)
+    acme = create_tenant(cluster, "acme")
+    for node_index in range(3):
+        cluster.run_dev("pause", node_index)
+    request = {"name": "debian", "origin": "data@base", "request_id": "first"}
+    status, image = ApiClient(cluster).call_api("post", "/v1/images", request)
+    assert (status, image["is_pending"]) == (200, True), image
+    cluster.run_dev("kill", "controller-0")
+    for node_index in range(3):
+        cluster.run_dev("resume", node_index)
+    cluster.run_dev("start", "controller-0")
+    wait_until(lambda: not cluster.query_json("image", "list")[0]["is_pending"], "it is complete")
+    cluster.wait_until_healthy()
+    acme.run_keel("volume", "clone", "debian", "vm")
+    contents.check_volume(("acme", "vm"), BASE, write_count=5)
