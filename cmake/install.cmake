@@ -27,6 +27,11 @@ install(TARGETS keel-csi)
 install(FILES packaging/keel-csi.8 DESTINATION ${CMAKE_INSTALL_MANDIR}/man8)
 install(DIRECTORY packaging/kubernetes/ DESTINATION ${CMAKE_INSTALL_DATADIR}/keel-csi)
 
+# The backup daemon.
+add_dependencies(installed_files keel-backup)
+install(TARGETS keel-backup)
+install(FILES packaging/keel-backup.8 DESTINATION ${CMAKE_INSTALL_MANDIR}/man8)
+
 # The Cinder driver, and its command on the compute hosts.
 install(DIRECTORY src/front_ends/cinder/keel_cinder DESTINATION lib/python3/dist-packages
         PATTERN __pycache__ EXCLUDE)
@@ -37,7 +42,7 @@ install(FILES README.md TYPE DOC)
 install(DIRECTORY docs examples TYPE DOC)
 
 # The services and their user.
-foreach(daemon agent controller etcd node)
+foreach(daemon agent backup controller etcd node)
   set(unit ${generated_directory}/keel-${daemon}.service)
   set(parts packaging/systemd/keel-${daemon}.service packaging/systemd/common.conf)
   add_custom_command(OUTPUT ${unit} COMMAND ${CMAKE_COMMAND} -E cat ${parts} > ${unit}

@@ -9,6 +9,7 @@ set(modules
     node
     front_ends/exports front_ends/nbd front_ends/nvme front_ends/vhost
     front_ends/library front_ends/agent front_ends/mapping front_ends/csi
+    backup
     tools/setup tools/dev tools/bench tools/cli)
 # The two ends of a protocol share only its messages.
 set(forbidden_in_data_plane/client data_plane/shard)

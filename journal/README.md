@@ -108,6 +108,8 @@ of its time; the [manual](../README.md#documentation) describes the present.
 - [Snapshots in the control plane](snapshot-control.md)
 - [Rolling a volume back to a snapshot](rollback.md)
 - [Group snapshots](group-snapshots.md)
+- [The format of backups in a bucket](bucket-format.md)
+- [The backup daemon and its jobs](backup-daemon.md)
 - [Keeping clones thin when they move](clone-sharing.md)
 - [Images, and clones that do not crowd their parent](images.md)
 

@@ -193,3 +193,38 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Prometheus cannot reach the daemon
+
+      - alert: KeelBackupBucketFailing
+        expr: max by (bucket) (keel_backup_daemons{bucket!~"healthy|slow"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The backups' bucket is {{ $labels.bucket }}"
+
+      - alert: KeelBackupBucketSlow
+        expr: max(keel_backup_daemons{bucket="slow"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The backups' bucket is slow"
+
+      - alert: KeelBackupDaemonDown
+        expr: max(keel_backup_down_daemons) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A backup daemon is down"
+
+      - alert: KeelBackupScheduleMissed
+        expr: max(keel_backup_missed_schedules) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A scheduled backup is late or has failed"
+
+      - alert: KeelBackupMissing
+        expr: max(keel_backup_missing_backups) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Backups are missing from the bucket"

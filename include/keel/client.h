@@ -26,11 +26,14 @@
 
 namespace keel {
 
+struct ClientIdentity;  // Only Keel's own programs have its definition.
+
 // The connection to the controllers, and the six threads that report to them. Thread-safe.
 class Client {
  public:
   // Reads the client configuration at `config_path`, or at $KEEL_CONFIG if that is empty.
   explicit Client(const std::filesystem::path& config_path = {});
+  explicit Client(const ClientIdentity& identity);
   ~Client();
 
  private:

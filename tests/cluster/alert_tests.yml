@@ -355,3 +355,63 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, controller: c}
             exp_annotations: {summary: The controller c has a problem}
+
+  - interval: 1m
+    input_series:
+      - series: keel_backup_daemons{bucket="full"}
+        values: 0x5 1x15
+    alert_rule_test:
+      - {alertname: KeelBackupBucketFailing, eval_time: 7m}
+      - alertname: KeelBackupBucketFailing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, bucket: full}
+            exp_annotations: {summary: "The backups' bucket is full"}
+
+  - interval: 1m
+    input_series:
+      - series: keel_backup_daemons{bucket="slow"}
+        values: 0x5 1x15
+    alert_rule_test:
+      - {alertname: KeelBackupBucketSlow, eval_time: 7m}
+      - alertname: KeelBackupBucketSlow
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The backups' bucket is slow"}
+
+  - interval: 1m
+    input_series:
+      - series: keel_backup_down_daemons
+        values: 0x5 1x15
+    alert_rule_test:
+      - {alertname: KeelBackupDaemonDown, eval_time: 7m}
+      - alertname: KeelBackupDaemonDown
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A backup daemon is down"}
+
+  - interval: 1m
+    input_series:
+      - series: keel_backup_missed_schedules
+        values: 0x5 1x15
+    alert_rule_test:
+      - {alertname: KeelBackupScheduleMissed, eval_time: 7m}
+      - alertname: KeelBackupScheduleMissed
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A scheduled backup is late or has failed"}
+
+  - interval: 1m
+    input_series:
+      - series: keel_backup_missing_backups
+        values: 0x5 1x15
+    alert_rule_test:
+      - {alertname: KeelBackupMissing, eval_time: 7m}
+      - alertname: KeelBackupMissing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Backups are missing from the bucket"}

@@ -12,6 +12,7 @@ import pytest
 
 from deployment import Deployment
 from harness import KEEL_BINARY, TIMEOUT_SECONDS, DevCluster, format_flags, run_keel, wait_until
+from volume_backups import BackupSetup
 
 
 PORT_BLOCK_SIZE = 32
@@ -110,3 +111,9 @@ def run_on_second_host(cluster, exit_stack, start_process):
     yield run
     agent.terminate()
     assert agent.wait(TIMEOUT_SECONDS) == 0
+
+
+@pytest.fixture
+def backups(start_cluster, exit_stack):
+    """A BackupSetup without a daemon."""
+    return BackupSetup.start_server(start_cluster(media="ram"), exit_stack)

@@ -28,6 +28,10 @@ TENANT_ROUTES = TENANT_AND_HOST_ROUTES | {
     "post /v1/volume/rollback", "post /v1/volumes/preview", "get /v1/tenant",
     "get /v1/usage/volumes", "get /v1/usage/tenants", "get /v1/tenant/snapshots", "get /v1/images",
     "delete /v1/snapshot-group", "post /v1/snapshot-group/clone",
+    "post /v1/backups", "get /v1/backups", "get /v1/backup", "post /v1/backup/restore",
+    "post /v1/backup/verify", "post /v1/backup/delete", "get /v1/backup-jobs", "get /v1/backup-job",
+    "post /v1/backup-job/cancel", "post /v1/backup-schedules", "get /v1/backup-schedules",
+    "delete /v1/backup-schedule",
     "post /v1/snapshot-group/rollback"}
 
 

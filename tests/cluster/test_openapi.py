@@ -4,6 +4,7 @@ An operation needs a successful call in one of the `call_*` functions, unless it
 required parameters.
 """
 
+import itertools
 import json
 from pathlib import Path
 
@@ -140,6 +141,43 @@ def call_image_operations(call):
     wait_until(lambda: not call("publish_image", request)["is_pending"], "it is copied")
     image, = call("list_images")
     call("delete_image", volume_id=image["volume_id"])
+
+
+def call_backup_operations(call):
+    heartbeat = {"instance_id": "a", "jobs": [], "is_stopping": False, "daemon": {
+        "name": "a", "is_up": True, "bytes_per_second_max": MIB, "job_count_max": 1,
+        "bucket_state": "healthy", "bucket_error": ""}}
+    heartbeat_numbers = itertools.count(1)
+
+    def send_heartbeat(**changes):
+        return call("send_backup_heartbeat",
+                    heartbeat | changes | {"heartbeat_number": next(heartbeat_numbers)})
+
+    call("create_volume", {"name": "saved", "size_bytes": MIB})
+    send_heartbeat()
+    job = call("create_backup", {"volume_names": ["saved"]})
+    assignment, = send_heartbeat()
+    progress = {key: assignment["job"][key]
+                for key in ("job_id", "attempt_number", "done_bytes", "total_bytes")}
+    assignment["backup"]["members"][0]["size_bytes"] = MIB
+    call("report_backup_job",
+         {"progress": progress, "state": "succeeded", "backup": assignment["backup"]})
+    selector = {"backup_id": job["backup_id"]}
+    call("update_backup_catalog",
+         {"found_backups": [call("get_backup", **selector)], "missing_backup_ids": []})
+    for operation_id, body in (("restore_backup", selector | {"volume_names": ["restored"]}),
+                               ("verify_backup", selector)):
+        send_heartbeat()
+        call("cancel_backup_job", {"job_id": call(operation_id, body)["job_id"]})
+    send_heartbeat()
+    call("get_backup_job", job_id=call("delete_backup", selector)["job_id"])
+    call("set_backup_schedule",
+         {"name": "daily", "volume_names": ["saved"], "interval_seconds": 86400, "keep_count": 7})
+    call("list_backup_schedules")
+    call("delete_backup_schedule", name="daily")
+    send_heartbeat(is_stopping=True)
+    call("get_backup_status")
+    call("remove_backup_daemon", name="a")
 
 
 def call_node_operations(call):

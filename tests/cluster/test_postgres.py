@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness import KEEL_BINARY, run_command
+from volume_backups import needs_minio
 
 BENCH_DIRECTORY = Path(__file__).parents[2] / "bench"
 sys.path.append(str(BENCH_DIRECTORY))
@@ -33,6 +34,11 @@ def run_benchmark(name, *flags):
 def test_database_on_two_volumes_recovers_from_a_group_snapshot():
     result = run_benchmark("postgres-groups", "--groups=1", "--controls=0", "--rate=50")
     assert result["figures"][0]["value"] == 1
+
+
+@needs_minio
+def test_database_recovers_from_a_scheduled_backup_after_its_cluster_is_deleted():
+    assert run_benchmark("postgres-groups", "--backup", "--rate=50")["figures"][0]["value"] == 1
 
 
 def test_database_and_its_clone_recover_after_an_import_and_a_node_kill():

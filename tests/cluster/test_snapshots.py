@@ -3,7 +3,6 @@
 import itertools
 import json
 import os
-import re
 import struct
 import subprocess
 import threading
@@ -16,7 +15,8 @@ import pytest
 from checked_disk import BLOCK_BYTES, CheckedDisk, create_filled_volume
 from harness import GIB, KEEL_BINARY, KIB, MIB, TIMEOUT_SECONDS, run_command, wait_until
 
-MANUAL_PATH = Path(__file__).parents[2] / "docs/guide/snapshots.md"
+# The manuals of earlier releases have these scripts, which must keep working.
+SCRIPT_DIRECTORY = Path(__file__).with_name("qcow2_scripts")
 
 
 def open_disk(cluster, name, expected_data):
@@ -235,10 +235,8 @@ def test_copies_are_thin_and_deletion_returns_their_space(start_cluster):
 
 
 def run_documented_script(cluster, directory, name, **options):
-    manual = MANUAL_PATH.read_text().partition("## Backup and restore")[2].partition("\n## ")[0]
-    scripts = dict(zip(["full backup", "incremental backup", "full restore", "incremental restore"],
-                       re.findall(r"```sh\n(.*?)```", manual, re.DOTALL), strict=True))
-    run_command("bash", "-euo", "pipefail", "-c", scripts[name], cwd=directory, **options, env={
+    path = SCRIPT_DIRECTORY / f"{name.replace(' ', '_')}.sh"
+    run_command("bash", "-euo", "pipefail", path, cwd=directory, **options, env={
         "KEEL_CONFIG": cluster.config_path, "PATH": f"{KEEL_BINARY.parent}:{os.environ['PATH']}"})
 
 

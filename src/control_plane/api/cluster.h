@@ -105,6 +105,8 @@ struct ClusterStatus {
   RestoreStatus restore;
   FeatureLevel feature_level = kFirstFeatureLevel;
   std::vector<ReleaseCount> releases;
+  // Those of BackupStatus. They affect no volume, and so not is_healthy.
+  std::vector<std::string> backup_problems;
 
   // Capacities are sums over the active nodes that are up.
   std::uint64_t capacity_iops = 0;

@@ -266,6 +266,10 @@ ControlClient ControlClient::with_tenant(std::string tenant) const {
   return ControlClient{std::make_unique<Transport>(*transport_, std::move(tenant))};
 }
 
+std::string ControlClient::send_request(const HttpRequest& request) {
+  return transport_->send_with_retries(request);
+}
+
 void ControlClient::create_token(const TokenInfo& token) {
   validate_token(token);
   transport_->send_with_retries({"POST", kTokensPath, encode_json(token)});

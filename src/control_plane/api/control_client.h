@@ -24,6 +24,8 @@
 
 namespace keel::api {
 
+struct HttpRequest;
+
 struct ControlClientOptions {
   std::vector<std::string> controller_urls;  // Such as "https://192.0.2.1:7400".
   std::string token;
@@ -180,6 +182,9 @@ class ControlClient {
   ActivityInfo get_volume_activity(const std::string& name);
   ClusterActivity get_cluster_activity(ActivityOrder order, std::uint32_t volume_count_max,
                                        const ActivityFilter& filter = {});
+
+  // Returns the response's body. For BackupClient.
+  std::string send_request(const HttpRequest& request);
 
   // Makes calls in progress, and all later ones, throw kUnavailable promptly. For shutdown.
   void cancel_calls();

@@ -148,7 +148,7 @@ KEEL_JSON_FIELDS(ClusterStatus, is_healthy, problems, leader, revision, heartbea
                  replacement_count, moving_member_count, overloaded_shard_count, capacity_iops,
                  overcommitted_iops, reserved_iops, reservable_iops, three_copy_reservable_iops,
                  capacity_bytes, booked_bytes, used_bytes, recovery, restore, feature_level,
-                 releases);
+                 releases, backup_problems);
 KEEL_JSON_FIELDS(UpgradeRequest, feature_level, ignores_down_daemons);
 KEEL_JSON_FIELDS(UpgradeResult, feature_level);
 

@@ -2,6 +2,7 @@
 
 #include "control_plane/api/control_client.h"
 #include "control_plane/api/protocol.h"
+#include "control_plane/api/volume_backup.h"
 
 namespace keel::api {
 namespace {
@@ -205,6 +206,87 @@ std::vector<Operation> list_snapshot_group_operations() {
   };
 }
 
+std::vector<Operation> list_backup_operations() {
+  constexpr DescribeFunction kJob = describe_json<BackupJobInfo>;
+  return {
+      {"post", kBackupsPath, "create_backup", "Queue a backup of a volume or a group",
+       describe_json<CreateBackupRequest>, kJob},
+      {"get",
+       kBackupsPath,
+       "list_backups",
+       "List backups in the order of their identifiers",
+       nullptr,
+       describe_json<BackupPage>,
+       {kStartAfter, kAllTenants}},
+      {"get",
+       kBackupPath,
+       "get_backup",
+       "Show a backup",
+       nullptr,
+       describe_json<BackupInfo>,
+       {{"backup_id", "16 hexadecimal digits", /*is_required=*/true}}},
+      {"post", kBackupRestorePath, "restore_backup", "Create volumes, and queue their restore",
+       describe_json<RestoreBackupRequest>, kJob},
+      {"post", kBackupVerifyPath, "verify_backup", "Queue a check of all of a backup's data",
+       describe_json<BackupRequest>, kJob},
+      {"post", kBackupDeletePath, "delete_backup", "Queue the deletion of a backup",
+       describe_json<BackupRequest>, kJob},
+      {"get",
+       kBackupJobsPath,
+       "list_backup_jobs",
+       "List unfinished and recent jobs",
+       nullptr,
+       describe_json<std::vector<BackupJobInfo>>,
+       {kAllTenants}},
+      {"get",
+       kBackupJobPath,
+       "get_backup_job",
+       "Show a job",
+       nullptr,
+       kJob,
+       {{"job_id", "16 hexadecimal digits", /*is_required=*/true},
+        {"wait", "true waits up to 1 s for the job to finish"}}},
+      {"post", kBackupCancelPath, "cancel_backup_job", "Fail a job, unless it has finished",
+       describe_json<BackupJobSelector>, kJob},
+      {"post", kBackupSchedulesPath, "set_backup_schedule", "Create or replace a schedule",
+       describe_json<BackupSchedule>, describe_json<BackupScheduleInfo>},
+      {"get",
+       kBackupSchedulesPath,
+       "list_backup_schedules",
+       "List schedules",
+       nullptr,
+       describe_json<std::vector<BackupScheduleInfo>>,
+       {kAllTenants}},
+      {"delete",
+       kBackupSchedulePath,
+       "delete_backup_schedule",
+       "Delete a schedule, and keep its backups",
+       nullptr,
+       nullptr,
+       {{"name", "The schedule's name", /*is_required=*/true}}},
+  };
+}
+
+std::vector<Operation> list_backup_daemon_operations() {
+  return {
+      {"get", kBackupStatusPath, "get_backup_status", "Show the backup daemons and the problems",
+       nullptr, describe_json<BackupStatus>},
+      {"delete",
+       kBackupDaemonPath,
+       "remove_backup_daemon",
+       "Forget a backup daemon that is down",
+       nullptr,
+       nullptr,
+       {{"name", "The daemon's name", /*is_required=*/true}}},
+      {"post", kBackupHeartbeatPath, "send_backup_heartbeat", "Report a daemon, and get its jobs",
+       describe_json<BackupHeartbeat>, describe_json<std::vector<BackupAssignment>>},
+      {"post", kBackupReportPath, "report_backup_job", "Report the result of a job's attempt",
+       describe_json<BackupReport>, nullptr},
+      {"post", kBackupCatalogPath, "update_backup_catalog",
+       "Report what a scan of the bucket found", describe_json<BackupCatalogUpdate>, nullptr},
+  };
+}
+
 std::vector<Operation> list_lease_operations() {
   return {
       {"post", kAttachPath, "attach_volume", "Acquire a volume's lease",
@@ -332,6 +414,8 @@ std::vector<Operation> list_operations() {
            list_snapshot_operations(),
            list_snapshot_group_operations(),
            list_image_operations(),
+           list_backup_operations(),
+           list_backup_daemon_operations(),
            list_lease_operations(),
            list_access_operations(),
            list_node_operations(),

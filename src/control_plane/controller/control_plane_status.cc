@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "control_plane/controller/logic/monitoring/status.h"
+#include "control_plane/controller/logic/volume_backups/backup_status.h"
+#include "control_plane/controller/unix_time.h"
 
 namespace keel::controller {
 namespace {
@@ -45,6 +47,7 @@ api::ClusterStatus get_status_with_control_plane(Database& database, const Conte
   status.releases = count_releases(daemons);
   if (const auto problem = describe_unsupported_level(daemons, status.feature_level))
     status.problems.insert(status.problems.begin(), *problem);
+  status.backup_problems = get_backup_status(context, get_unix_time_ms()).problems;
   status.is_healthy = status.problems.empty();
   for (const auto& [name, entry] : database.get_controllers().get_entries())
     status.heartbeat_revision = std::min(status.heartbeat_revision, entry.revision);

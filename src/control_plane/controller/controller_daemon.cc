@@ -19,6 +19,7 @@
 #include "control_plane/controller/routes/restore_api.h"
 #include "control_plane/controller/routes/snapshot_api.h"
 #include "control_plane/controller/routes/snapshot_group_api.h"
+#include "control_plane/controller/routes/volume_backup_api.h"
 #include "control_plane/controller/server/http_server.h"
 #include "control_plane/controller/usage_writer.h"
 #include "control_plane/metrics/metrics_server.h"
@@ -50,6 +51,7 @@ struct ControllerDaemon::Components {
     std::ranges::move(snapshot_api.get_routes(), std::back_inserter(routes));
     std::ranges::move(snapshot_group_api.get_routes(), std::back_inserter(routes));
     std::ranges::move(image_api.get_routes(), std::back_inserter(routes));
+    std::ranges::move(volume_backup_api.get_routes(), std::back_inserter(routes));
     return metrics.measure_routes(add_tombstones(
         database, add_description_routes(database, restore_api.add_routes(std::move(routes)))));
   }
@@ -61,6 +63,7 @@ struct ControllerDaemon::Components {
   SnapshotApi snapshot_api{database, snapshot_events};
   SnapshotGroupApi snapshot_group_api{database, snapshot_events};
   ImageApi image_api{database};
+  VolumeBackupApi volume_backup_api{database};
   Authenticator authenticator{database, config.tokens_file};
   AccessApi access_api{database, authenticator};
   ListingApi listing_api{database};
@@ -86,6 +89,7 @@ struct ControllerDaemon::Components {
                                         [this](metrics::MetricSet& metric_set) {
                                           metrics.collect_metrics(name, metric_set);
                                           snapshot_group_api.collect_metrics(metric_set);
+                                          volume_backup_api.collect_metrics(name, metric_set);
                                         }};
   HeartbeatLoop heartbeat_loop{database, audit_log, name};
   UsageWriter usage_writer{database, api.get_usage_queue()};

@@ -19,6 +19,7 @@
 #include "control_plane/api/control_client.h"
 #include "control_plane/api/protocol_version.h"
 #include "control_plane/leases/lease_manager.h"
+#include "front_ends/library/client_identity.h"
 #include "front_ends/library/pause_tracker.h"
 
 namespace keel {
@@ -78,6 +79,9 @@ std::string format_holder(const api::TokenInfo& token) {
 // The name under which a client holds its leases. Thread-safe.
 class HolderName {
  public:
+  // An empty `name` stands for one that is derived from the token.
+  explicit HolderName(std::string name) : name_(std::move(name)) {}
+
   // Asks a controller until one call has succeeded. Throws Error.
   std::string resolve_name(api::ControlClient& control_client) {
     std::unique_lock lock(mutex_);
@@ -137,8 +141,10 @@ class LeaseAcquisition {
 }  // namespace
 
 struct Client::State {
-  explicit State(const config::ClientConfig& config)
-      : ping_timeout(config.ping_timeout), control_client(api::make_client_options(config)) {}
+  explicit State(const config::ClientConfig& config, std::string holder = "")
+      : ping_timeout(config.ping_timeout),
+        control_client(api::make_client_options(config)),
+        holder_name(std::move(holder)) {}
   ~State() { control_client.cancel_calls(); }
 
   Duration ping_timeout;
@@ -270,6 +276,9 @@ Client::Client(const std::filesystem::path& config_path)
     : state_(std::make_unique<State>(config_path.empty()
                                          ? config::load_client_config()
                                          : config::load_client_config(config_path))) {}
+
+Client::Client(const ClientIdentity& identity)
+    : state_(std::make_unique<State>(identity.config, identity.holder)) {}
 
 Client::~Client() = default;
 

@@ -131,6 +131,7 @@ void print_cluster_status(const api::ClusterStatus& status, Format format) {
   add_release_rows(status, rows);
   add_restore_rows(status.restore, rows);
   for (const std::string& problem : status.problems) rows.push_back({"Problem:", problem});
+  for (const std::string& problem : status.backup_problems) rows.push_back({"Backups:", problem});
   print_table(rows);
 }
 

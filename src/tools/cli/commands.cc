@@ -12,6 +12,7 @@
 #include "tools/bench/bench_command.h"
 #include "tools/cli/arguments.h"
 #include "tools/cli/output.h"
+#include "tools/cli/volume_backup_commands.h"
 
 namespace keel::cli {
 namespace {
@@ -39,6 +40,7 @@ void add_commands(CLI::App& app) {
   add_volume_commands(app);
   add_snapshot_commands(app);
   add_image_commands(app);
+  add_volume_backup_commands(app);
   add_tier_commands(app);
   add_cluster_commands(app);
   add_setup_commands(*app.get_subcommand("cluster"));

@@ -6,6 +6,7 @@
 #include "tools/cli/clients.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
+#include "tools/cli/snapshot_group_commands.h"
 #include "tools/cli/snapshot_output.h"
 
 namespace keel::cli {
@@ -47,29 +48,6 @@ void print_group_volumes(const SnapshotGroupInfo& group,
   for (std::size_t index = 0; index < volumes.size(); ++index)
     rows.push_back({volumes[index].name, format_snapshot_name(group.snapshots.at(index))});
   print_table(rows);
-}
-
-// `text` is SNAPSHOT, or VOLUME@SNAPSHOT of any member.
-SnapshotGroupInfo select_group(api::ControlClient& client, const std::string& text) {
-  api::SnapshotGroupFilter filter{text};
-  if (const std::optional<api::SnapshotName> name = api::split_snapshot_name(text)) {
-    api::validate_snapshot_name(*name);
-    filter = {name->name, name->volume_name};
-  }
-  api::validate_name("snapshot name", *filter.name);
-  std::vector<SnapshotGroupInfo> groups = client.list_snapshot_groups(filter);
-  if (groups.size() == 1) return std::move(groups.front());
-  if (groups.empty()) {
-    throw Error(StatusCode::kNotFound,
-                fmt::format("snapshot group \"{}\" does not exist, or one of its snapshots was "
-                            "deleted; see `keel snapshot list-groups`",
-                            text));
-  }
-  throw Error(
-      StatusCode::kConflict,
-      fmt::format("{} snapshot groups have the name \"{}\"; name one of the group's snapshots, "
-                  "such as \"{}\"",
-                  groups.size(), text, format_snapshot_name(groups.front().snapshots.front())));
 }
 
 using GroupHandler = std::function<void(api::ControlClient&, const SnapshotGroupInfo&, Format)>;
@@ -130,6 +108,28 @@ void add_clone_command(CLI::App& snapshot) {
 }
 
 }  // namespace
+
+SnapshotGroupInfo select_group(api::ControlClient& client, const std::string& text) {
+  api::SnapshotGroupFilter filter{text};
+  if (const std::optional<api::SnapshotName> name = api::split_snapshot_name(text)) {
+    api::validate_snapshot_name(*name);
+    filter = {name->name, name->volume_name};
+  }
+  api::validate_name("snapshot name", *filter.name);
+  std::vector<SnapshotGroupInfo> groups = client.list_snapshot_groups(filter);
+  if (groups.size() == 1) return std::move(groups.front());
+  if (groups.empty()) {
+    throw Error(StatusCode::kNotFound,
+                fmt::format("snapshot group \"{}\" does not exist, or one of its snapshots was "
+                            "deleted; see `keel snapshot list-groups`",
+                            text));
+  }
+  throw Error(
+      StatusCode::kConflict,
+      fmt::format("{} snapshot groups have the name \"{}\"; name one of the group's snapshots, "
+                  "such as \"{}\"",
+                  groups.size(), text, format_snapshot_name(groups.front().snapshots.front())));
+}
 
 void add_snapshot_group_commands(CLI::App& snapshot) {
   add_creation_command(snapshot);

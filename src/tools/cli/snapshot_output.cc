@@ -14,9 +14,12 @@ std::string format_snapshot_name(const SnapshotInfo& snapshot) {
   return to_string(SnapshotName{snapshot.volume_name, snapshot.name});
 }
 
+std::string format_time(std::uint64_t time_ms) {
+  return fmt::format("{:%FT%TZ}", fmt::gmtime(std::time_t(time_ms / 1000)));
+}
+
 std::string format_creation_time(const SnapshotInfo& snapshot) {
-  return fmt::format("{:%FT%TZ}{}", fmt::gmtime(std::time_t(snapshot.creation_time_ms / 1000)),
-                     snapshot.is_pending ? " (pending)" : "");
+  return format_time(snapshot.creation_time_ms) + (snapshot.is_pending ? " (pending)" : "");
 }
 
 void print_snapshot_table(std::span<const SnapshotInfo> snapshots) {

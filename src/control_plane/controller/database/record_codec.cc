@@ -4,6 +4,7 @@
 
 #include "common/base/geometry.h"
 #include "control_plane/api/json_fields.h"
+#include "control_plane/api/volume_backup_fields.h"
 #include "control_plane/controller/database/effect_fields.h"
 #include "control_plane/controller/logic/repair/conversion.h"
 #include "keel/status.h"
@@ -46,11 +47,17 @@ KEEL_JSON_FIELDS(controller::PendingGroupRecord, barrier, lease_epoch, pause_us,
                  is_taken);
 KEEL_JSON_FIELDS(controller::ImageRecord, source_volume_id, source_snapshot_id, source_bytes,
                  is_published, failure);
+KEEL_JSON_FIELDS(controller::BackupAccess, job_id, bytes_per_second_max);
+KEEL_JSON_FIELDS(controller::BackupRecord, info, is_imported, may_be_base);
+KEEL_JSON_FIELDS(controller::BackupJobRecord, info, volume_ids, is_full, instance_id, retry_time_ms,
+                 needs_cleanup, end_time_ms);
+KEEL_JSON_FIELDS(controller::BackupScheduleRecord, info, job_id, retry_time_ms, needs_pruning);
+KEEL_JSON_FIELDS(controller::BackupDaemonRecord, info, instance_id, heartbeat_number);
 KEEL_JSON_FIELDS(controller::VolumeRecord, name, tenant, volume_id, size_bytes, tier, qos,
                  volume_key, create_request_id, overrides, update_request_ids, interim_allocation,
                  lease, stripes, provenance, origin, is_reader, last_snapshot_id, snapshot_ids,
                  is_snapshot_pending, io, lineage, host_names, is_deleting, labels,
-                 pending_copy_count, pending_group, image_key, image);
+                 pending_copy_count, pending_group, image_key, image, backup_access);
 KEEL_JSON_FIELDS(controller::SnapshotStripe, sequence, allocated_block_count, booked_block_count);
 KEEL_JSON_FIELDS(controller::GroupMembership, group_id, member_index, member_count, pause_us);
 KEEL_JSON_FIELDS(controller::SnapshotRecord, volume_id, snapshot_id, name, create_request_id,
@@ -161,6 +168,11 @@ Record decode_value(std::string_view key, const std::string& value) {
   if (key == kClusterKeyKey) return decode_envelope<ClusterKeyRecord>(value);
   if (key.starts_with(kOrphanKeyPrefix)) return decode_envelope<OrphanRecord>(value);
   if (key.starts_with(kLoggedVolumeKeyPrefix)) return decode_envelope<LoggedVolumeRecord>(value);
+  if (key.starts_with(kBackupKeyPrefix)) return decode_envelope<BackupRecord>(value);
+  if (key.starts_with(kBackupJobKeyPrefix)) return decode_envelope<BackupJobRecord>(value);
+  if (key.starts_with(kBackupScheduleKeyPrefix))
+    return decode_envelope<BackupScheduleRecord>(value);
+  if (key.starts_with(kBackupDaemonKeyPrefix)) return decode_envelope<BackupDaemonRecord>(value);
   if (key == kRestoreKey) return decode_envelope<RestoreRecord>(value);
   if (key == kIdentityKey) return decode_envelope<IdentityRecord>(value);
   if (key == kFeatureLevelKey) {

@@ -11,18 +11,6 @@
 namespace keel::controller {
 namespace {
 
-api::TenantScope parse_scope(const ApiRequest& request) {
-  const std::string value = get_parameter(request, api::kAllTenantsParameter, "false");
-  if (value == "false") return api::TenantScope::kOne;
-  if (value != "true")
-    throw Error(StatusCode::kInvalidArgument, "the parameter all_tenants must be true or false");
-  if (request.token.has_role(api::Role::kAdmin)) return api::TenantScope::kAll;
-  throw Error(StatusCode::kPermissionDenied,
-              fmt::format("a listing of all tenants needs a token with the role admin, but token "
-                          "\"{}\" has the role {}",
-                          request.token.name, api::format_roles(request.token.roles, " and ")));
-}
-
 PageRequest parse_page_request(const ApiRequest& request) {
   PageRequest page{.start_after = get_parameter(request, "start_after"),
                    .scope = parse_scope(request)};
@@ -41,6 +29,18 @@ SnapshotPageRequest parse_snapshot_page_request(const ApiRequest& request) {
 }
 
 }  // namespace
+
+api::TenantScope parse_scope(const ApiRequest& request) {
+  const std::string value = get_parameter(request, api::kAllTenantsParameter, "false");
+  if (value == "false") return api::TenantScope::kOne;
+  if (value != "true")
+    throw Error(StatusCode::kInvalidArgument, "the parameter all_tenants must be true or false");
+  if (request.token.has_role(api::Role::kAdmin)) return api::TenantScope::kAll;
+  throw Error(StatusCode::kPermissionDenied,
+              fmt::format("a listing of all tenants needs a token with the role admin, but token "
+                          "\"{}\" has the role {}",
+                          request.token.name, api::format_roles(request.token.roles, " and ")));
+}
 
 std::vector<Route> ListingApi::get_routes() {
   using enum api::Role;

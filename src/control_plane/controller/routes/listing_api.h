@@ -6,6 +6,9 @@
 
 namespace keel::controller {
 
+// Reads kAllTenantsParameter. Throws Error if it is invalid, or needs another role.
+api::TenantScope parse_scope(const ApiRequest& request);
+
 // The requests that list the volumes or the usage of one tenant, or of all.
 class ListingApi : private RequestExecutor {
  public:

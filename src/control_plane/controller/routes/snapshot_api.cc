@@ -8,6 +8,7 @@
 #include "control_plane/controller/logic/volumes/rollback.h"
 #include "control_plane/controller/logic/volumes/snapshots.h"
 #include "control_plane/controller/logic/volumes/volumes.h"
+#include "control_plane/controller/unix_time.h"
 
 namespace keel::controller {
 namespace {
@@ -38,7 +39,7 @@ std::vector<Route> SnapshotApi::get_routes() {
 
 std::string SnapshotApi::create_snapshot(const ApiRequest& request) {
   auto creation = decode_identified_request<api::CreateSnapshotRequest>(request);
-  const std::uint64_t time_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  const std::uint64_t time_ms = get_unix_time_ms();
   api::SnapshotInfo info;
   const auto plan = [&](const Context& context) {
     const VolumeRecord& volume = select_volume(context, creation.volume_name, creation.volume_id);

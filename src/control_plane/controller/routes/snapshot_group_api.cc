@@ -9,6 +9,7 @@
 #include "control_plane/controller/logic/volumes/snapshots.h"
 #include "control_plane/controller/logic/volumes/volumes.h"
 #include "control_plane/controller/routes/snapshot_api.h"
+#include "control_plane/controller/unix_time.h"
 
 namespace keel::controller {
 namespace {
@@ -63,7 +64,7 @@ void SnapshotGroupApi::collect_metrics(metrics::MetricSet& metrics) const {
 
 std::string SnapshotGroupApi::create_group(const ApiRequest& request) {
   auto creation = decode_identified_request<api::CreateSnapshotGroupRequest>(request);
-  const std::uint64_t time_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  const std::uint64_t time_ms = get_unix_time_ms();
   api::SnapshotGroupInfo info;
   const auto plan = [&](const Context& context) {
     return plan_group_creation(context, creation, time_ms);

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
+#include "control_plane/controller/logic/volume_backups/backup_catalog.h"
 #include "control_plane/controller/logic/volumes/images.h"
 #include "keel/status.h"
 
@@ -70,6 +71,7 @@ Transaction plan_tenant_deletion(const Context& context, const std::string& name
         fmt::format("tenant \"{}\" has {} volumes and {} tokens; delete and revoke them first",
                     name, volume_count, token_count));
   }
+  check_no_backups(state, name);
   Transaction transaction = make_tenant_transaction(state, name, std::monostate{});
   for (const auto& [key, record] : state.list_deleted_io(name))
     transaction.push_back(state.make_write(key, std::monostate{}));

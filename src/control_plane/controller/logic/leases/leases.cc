@@ -14,6 +14,7 @@
 #include "control_plane/controller/logic/repair/maintenance.h"
 #include "control_plane/controller/logic/repair/replacement.h"
 #include "control_plane/controller/logic/restore/restore.h"
+#include "control_plane/controller/logic/volume_backups/backup_jobs.h"
 #include "control_plane/controller/logic/volumes/clones.h"
 #include "control_plane/controller/logic/volumes/rollback.h"
 #include "control_plane/controller/logic/volumes/snapshot_groups.h"
@@ -280,7 +281,7 @@ Transaction plan_attach(const Context& context, const api::AttachRequest& reques
                             volume.name));
   }
   record_initial_generations(context.state, volume);
-  start_attachment(volume, request);
+  start_attachment(volume, admit_backup_attach(context, request, volume));
   lease.holder_releases = lease.list_holder_releases();
   for (HolderRelease& entry : lease.holder_releases)
     if (entry.holder == request.holder) entry.release = *request.release;

@@ -3,6 +3,7 @@
 #include "control_plane/controller/logic/leases/attachments.h"
 #include "control_plane/controller/logic/placement/placement.h"
 #include "control_plane/controller/logic/repair/replacement.h"
+#include "control_plane/controller/logic/volume_backups/backup_catalog.h"
 #include "control_plane/controller/logic/volumes/clones.h"
 #include "keel/status.h"
 
@@ -119,8 +120,13 @@ std::vector<api::LostStripe> list_lost_stripes(const Context& context, const Vol
 
 Transaction plan_salvage(const Context& context, const VolumeRecord& current) {
   check_writable(current);
-  for (const VolumeRecord* record : context.state.list_lineage(current))
-    if (Transaction writes = plan_record_salvage(context, *record); !writes.empty()) return writes;
+  for (const VolumeRecord* record : context.state.list_lineage(current)) {
+    Transaction writes = plan_record_salvage(context, *record);
+    if (writes.empty()) continue;
+    Transaction invalidation =
+        plan_base_invalidation(context.state, current.tenant, current.get_lineage_id());
+    return invalidation.empty() ? writes : invalidation;
+  }
   return {};
 }
 

@@ -98,9 +98,17 @@ Record prepare_restored_record(Record record, Revision backup_revision) {
   if (auto* volume = std::get_if<VolumeRecord>(&record)) {
     if (volume->is_reader) return std::monostate{};  // A reader has no data of its own.
     prepare_volume(*volume, backup_revision);
+    volume->backup_access.reset();
+  }
+  // A job may have finished since, and its repetition would overwrite a volume that is in use. A
+  // scan of the bucket completes the catalog.
+  if (auto* backup = std::get_if<BackupRecord>(&record)) {
+    if (backup->info.state != api::BackupState::kComplete) return std::monostate{};
+    *backup = {backup->info, /*is_imported=*/true};
   }
   if (auto* node = std::get_if<NodeRecord>(&record)) prepare_node(*node);
   if (std::holds_alternative<LeaderRecord>(record) ||
+      std::holds_alternative<BackupJobRecord>(record) ||
       std::holds_alternative<RestoreRecord>(record) ||
       std::holds_alternative<OrphanRecord>(record)) {
     return std::monostate{};

@@ -392,6 +392,8 @@ void ClusterState::apply_record(const std::string& key, Revision revision, const
     // During a restore, the member has been adopted instead.
     if (!is_restoring())
       store.released_space.record_release(erased.entry.allocated_bytes, revision);
+  } else if (key.starts_with(kVolumeBackupKeyPrefix)) {
+    backup_table_.apply_record(key, record, now);
   } else if (const auto* feature_level = std::get_if<FeatureLevelRecord>(&record)) {
     feature_level_ = feature_level->level;
   } else if (const auto* leader = std::get_if<LeaderRecord>(&record)) {

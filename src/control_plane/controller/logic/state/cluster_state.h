@@ -10,6 +10,7 @@
 
 #include "common/base/time.h"
 #include "control_plane/controller/logic/placement/booking.h"
+#include "control_plane/controller/logic/state/backup_table.h"
 #include "control_plane/controller/logic/state/family_index.h"
 #include "control_plane/controller/logic/state/host_index.h"
 #include "control_plane/controller/logic/state/member_log.h"
@@ -260,6 +261,8 @@ class ClusterState {
     return logged_volumes_;
   }
 
+  const BackupTable& get_backup_table() const { return backup_table_; }
+
   FeatureLevel get_feature_level() const { return feature_level_; }
   const std::optional<LeaderRecord>& get_leader() const { return leader_; }
   const TombstoneRecord* find_tombstone(const std::string& key) const;
@@ -324,6 +327,7 @@ class ClusterState {
   std::set<VolumeId> unverified_volume_ids_;
   OrphanTable orphans_;
   std::map<std::string, LoggedVolumeRecord> logged_volumes_;
+  BackupTable backup_table_;
   FeatureLevel feature_level_ = kFirstFeatureLevel;
   std::optional<LeaderRecord> leader_;
   AdmissionRecord admission_;

@@ -11,10 +11,12 @@
 #include <variant>
 #include <vector>
 
+#include "common/base/geometry.h"
 #include "control_plane/api/access.h"
 #include "control_plane/api/cluster.h"
 #include "control_plane/api/recovery.h"
 #include "control_plane/api/volume.h"
+#include "control_plane/controller/logic/state/backup_records.h"
 #include "control_plane/security/cluster_keys.h"
 #include "data_plane/wire/lease.h"
 
@@ -360,6 +362,7 @@ struct VolumeRecord {
   // See wire::Lease. The same cluster key wraps it and volume_key.
   std::optional<security::WrappedKey> image_key;
   std::optional<ImageRecord> image;
+  std::optional<BackupAccess> backup_access;
 
   bool is_assigned_to(std::string_view host_name) const {
     return std::ranges::count(host_names, host_name) > 0;
@@ -419,6 +422,11 @@ struct VolumeRecord {
   qos::Settings get_granted_qos() const {
     qos::Settings settings = qos;
     settings.reservation_iops = get_granted_allocation().reservation_iops;
+    if (!backup_access) return settings;
+    const std::uint64_t budget = backup_access->bytes_per_second_max;
+    settings.limit_bytes_per_second = std::max(settings.limit_bytes_per_second, budget);
+    settings.limit_iops = std::clamp(budget / kBlockBytes, settings.limit_iops, qos::kLimitIopsMax);
+    settings.weight = 1;
     return settings;
   }
   bool has_destination() const {
@@ -675,7 +683,8 @@ using Record =
     std::variant<std::monostate, VolumeRecord, SnapshotRecord, NodeRecord, LeaderRecord,
                  AdmissionRecord, DeletionsRecord, TenantRecord, TokenRecord, ClusterKeyRecord,
                  RestoreRecord, OrphanRecord, DeletedIoRecord, LoggedVolumeRecord, IdentityRecord,
-                 FeatureLevelRecord, TombstoneRecord>;
+                 FeatureLevelRecord, TombstoneRecord, BackupRecord, BackupJobRecord,
+                 BackupScheduleRecord, BackupDaemonRecord>;
 
 inline constexpr std::string_view kVolumeKeyPrefix = "volumes/";
 inline constexpr std::string_view kSnapshotKeyPrefix = "snapshots/";

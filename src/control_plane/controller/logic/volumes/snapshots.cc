@@ -5,6 +5,7 @@
 #include "common/base/geometry.h"
 #include "control_plane/controller/logic/access/tenants.h"
 #include "control_plane/controller/logic/placement/placement.h"
+#include "control_plane/controller/logic/volume_backups/backup_jobs.h"
 #include "control_plane/controller/logic/volumes/clones.h"
 #include "control_plane/controller/logic/volumes/images.h"
 #include "control_plane/controller/logic/volumes/snapshot_groups.h"
@@ -19,6 +20,7 @@ using api::SnapshotName;
 void check_creation(const ClusterState& state, const VolumeRecord& volume) {
   check_writable(volume);
   check_not_deleting(state, volume);
+  check_not_being_restored(volume);
   if (count_snapshots(state, volume) >= kSnapshotCountMax) {
     throw Error(StatusCode::kInsufficientCapacity,
                 fmt::format("volume \"{}\" has its maximum of {} snapshots; delete one",

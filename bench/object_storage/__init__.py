@@ -1,0 +1,1 @@
+"""An S3 server on loopback, and backup daemons that use it."""

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "backup/bucket/object_cipher.h"
+#include "backup/bucket/s3_client.h"
+#include "common/config/client_config.h"
+
+namespace keel::backup {
+
+// See docs/reference/configuration.md.
+struct BackupConfig {
+  config::ClientConfig access;
+  std::string name;
+  ObjectCipher cipher;
+  S3Options bucket;
+  std::uint32_t job_count_max = 4;
+  std::uint32_t transfer_count_max = 16;  // Of each job.
+  Duration scan_interval = 5min;
+};
+
+// Throws Error with kInvalidArgument.
+BackupConfig load_backup_config(const std::filesystem::path& path);
+
+}  // namespace keel::backup

@@ -1,0 +1,91 @@
+"""`keel backup` while daemons and the S3 server fail."""
+
+import signal
+
+from checked_disk import create_filled_volume
+from harness import MIB, wait_until
+from volume_backups import needs_minio
+
+pytestmark = needs_minio
+
+# A pack of 8 MiB takes 8 s.
+SLOW_DAEMON = {"bandwidth": "1MiB/s", "transfers_per_job": 1}
+
+
+def test_other_daemon_resumes_a_backup_and_a_paused_one_changes_nothing(backups):
+    cluster, server = backups.cluster, backups.server
+    disk = create_filled_volume(cluster, "96MiB", stripes=2)
+    expected_data = bytes(disk.expected_data)
+    paused = backups.start_daemon("paused", **SLOW_DAEMON)
+    backups.exit_stack.callback(paused.send_signal, signal.SIGCONT)
+    job = backups.run_backup("create", "data", "--no-wait")
+    # The second pack is followed by a checkpoint, whose object is then longer than an empty one.
+    wait_until(lambda: any("/checkpoints/" in key and size > 104
+                           for key, size in server.list_objects().items()), "it has a checkpoint")
+    paused.send_signal(signal.SIGSTOP)
+    early_keys = {key for key in server.list_objects() if "/packs/" in key}
+    disk.write_random_blocks(10)
+    assert backups.list_states() == {job["backup_id"]: "creating"}
+    assert not server.list_objects("backups/")
+    assert "state=creating" in backups.get_error("backup", "restore", job["backup_id"], "early")
+    backups.wait_for_problem('daemon "paused" is down')
+
+    backups.start_daemon("second")
+    assert backups.wait_for_job(job)["daemon_name"] == "second"
+    later_keys = {key for key in server.list_objects() if "/packs/" in key} - early_keys
+    assert 0 < len(later_keys) < 12
+    paused.send_signal(signal.SIGCONT)
+    paused.terminate()
+    assert paused.wait() == 0
+    backups.run_backup("remove-daemon", "paused")
+    backups.verify_restore(job, expected_data)
+    backups.run_backup("delete", job["backup_id"])
+    assert server.list_objects() == {}
+
+
+def test_restored_volume_is_unusable_until_another_daemon_has_completed_it(backups):
+    disk = create_filled_volume(backups.cluster, "96MiB")
+    daemon = backups.start_daemon("first")
+    backup = backups.run_backup("create", "data")
+    daemon.terminate()
+    daemon.wait()
+    daemon = backups.start_daemon("slow", **SLOW_DAEMON)
+    cancelled_job, job = (backups.run_backup("restore", backup["backup_id"], name, "--no-wait")
+                          for name in ("cancelled", "restored"))
+    assert backups.run_backup("cancel", cancelled_job["job_id"])["error"] == "it was cancelled"
+    backups.wait_for_job(job, lambda job: job["done_bytes"] > 0)
+    daemon.kill()
+    for command in (["volume", "attach", "restored", "--force"], ["backup", "create", "restored"],
+                    ["snapshot", "create", "restored", "s"]):
+        assert "backup" in backups.get_error(*command)
+
+    backups.start_daemon("second")
+    backups.wait_for_job(job)
+    backups.verify_volume("restored", disk.expected_data)
+    assert "does not exist" in backups.get_error("volume", "show", "cancelled")
+
+
+def test_full_slow_and_unreachable_bucket_show_in_the_status_and_only_delay_jobs(backups):
+    cluster, server = backups.cluster, backups.server
+    disk = create_filled_volume(cluster)
+    backups.start_daemon(scan_interval="1s",
+                         bucket_settings={"retry_timeout": "0s", "slow_timeout": "1s"})
+    server.set_quota(MIB)
+    assert "Quota" in backups.get_error("backup", "create", "data")
+    backups.wait_for_problem("the bucket is full")
+    job, = backups.run_backup("jobs")
+    server.kill_server()
+    backups.wait_for_problem("the bucket is unreachable")
+    assert backups.list_states() == {job["backup_id"]: "creating"}
+    cancelled_job = backups.run_backup("create", "data", "--no-wait")
+    backups.run_backup("cancel", cancelled_job["job_id"])
+
+    server.start_server()
+    server.set_quota(0)
+    wait_until(lambda: backups.list_states() == {job["backup_id"]: "complete"}, "jobs have ended")
+    server.process.send_signal(signal.SIGSTOP)
+    verification = backups.run_backup("verify", job["backup_id"], "--no-wait")
+    backups.wait_for_problem("the bucket is slow")
+    server.process.send_signal(signal.SIGCONT)
+    backups.wait_for_job(verification)
+    backups.verify_restore(job, disk.expected_data)
