@@ -17,10 +17,11 @@ constexpr Duration kTcpDelay = 100ms;
 constexpr std::uint32_t kDiscoverySweepCountMax = 64;
 constexpr std::uint8_t kBackoffCountMax = 24;
 constexpr int kLossCountMax = 8;
-// Each step of excess probes but the first doubles the minimum timeout. Reordering looks like loss,
-// which suspends the other backoff. See journal/bugs/probe-storm.md.
-constexpr int kExcessProbeCountStep = 8;
-constexpr int kExcessProbeCountMax = 10 * kExcessProbeCountStep;
+// Each step of excess probes beyond those of one stall doubles the minimum timeout. Reordering
+// looks like loss, which suspends the other backoff. See journal/bugs/probe-storm.md.
+constexpr int kStallProbeCount = 28;
+constexpr int kExcessProbeCountStep = 4;
+constexpr int kExcessProbeCountMax = kStallProbeCount + 9 * kExcessProbeCountStep;
 // Requests that are on average more than this many sharing delays apart seldom share a packet.
 constexpr int kSharingIntervalFactor = 2;
 constexpr Duration kSharingDelayMax = 16 * kLongRoundTrip;
@@ -413,7 +414,8 @@ Duration ClientConnection::get_timeout(Urgency urgency) const {
   const Duration round_trip = is_established_ ? window_.get_round_trip() : Duration{};
   const Duration minimum =
       round_trip + round_trip / 4 + get_sharing_delay() + kTimeoutMin * (1 << timeout_exponent_);
-  const int backoff_count = std::max(excess_probe_count_ / kExcessProbeCountStep - 1, 0);
+  const int backoff_count =
+      std::max(excess_probe_count_ - kStallProbeCount, 0) / kExcessProbeCountStep;
   return std::max(timeouts_[get_index(urgency)], apply_backoff(minimum, backoff_count));
 }
 

@@ -72,9 +72,11 @@ TimePoint FailureDetector::update_member(std::size_t index,
   };
   const bool has_quorum =
       std::cmp_greater_equal(std::ranges::count_if(members, is_timely), quorum_count);
-  // The end of an outage starts the rounds anew.
-  if (!std::exchange(suspicion.has_quorum, has_quorum) && has_quorum) {
-    suspicion.round_start = std::max(suspicion.round_start, now);
+  const Duration long_round = failure_timeout_ / kFailedRoundCount;
+  // The end of an outage starts the rounds anew. Busy members are often late for a shorter time.
+  if (!std::exchange(suspicion.has_quorum, has_quorum) && has_quorum &&
+      suspicion.is_round_overdue && now > suspicion.round_start + long_round) {
+    suspicion.round_start = now;
     suspicion.round_length = {};
   }
   suspicion.has_exited |= has_quorum && suspect->has_server_exited();
@@ -93,11 +95,12 @@ TimePoint FailureDetector::update_member(std::size_t index,
       ++suspicion.missed_round_count;
       suspicion.missed_time += suspicion.round_length;
       if (get_verdict(index) == Verdict::kFailed) return kNever;
-      if (get_verdict(index) == Verdict::kStalled) suspect->check_listener();
-      // The last round ends with the failure_timeout, but is no shorter than its predecessor.
-      suspicion.round_length = std::clamp(failure_timeout_ - suspicion.missed_time,
-                                          suspicion.round_length, 2 * suspicion.round_length);
+      // The last round ends with the failure_timeout.
+      suspicion.round_length =
+          std::min(2 * suspicion.round_length,
+                   std::max(failure_timeout_ - suspicion.missed_time, long_round));
     }
+    if (++suspicion.round_count >= kStalledRoundCount) suspect->check_listener();
     suspicion.round_start = now;
   }
   suspicion.is_round_overdue = suspicion.round_start < now;

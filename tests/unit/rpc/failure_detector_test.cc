@@ -91,6 +91,52 @@ TEST_F(FailureDetectorTest, ExitedMemberIsLeftOnceItHasStalled) {
   EXPECT_FALSE(wait_for_verdict(1, Verdict::kFailed, kFailureTimeout - 5ms));
 }
 
+// As on saturated cores, the other members are late every few milliseconds.
+class BusyMembersTest : public FailureDetectorTest {
+ protected:
+  BusyMembersTest() {
+    start_writes(0);
+    for (Caller& caller : callers)
+      caller.set_closed_loop({.urgency = Urgency::kBulk, .service_time = 85us}, 2);
+    for (const std::size_t index : {0, 2}) pause_at_random(servers[index].process);
+  }
+
+  void pause_at_random(simulation::Process& process) {
+    const Duration delay = world.random.draw_duration({}, process.is_paused() ? 1500us : 500us);
+    world.loop.schedule(delay, [this, &process] {
+      process.set_paused(!process.is_paused());
+      pause_at_random(process);
+    });
+  }
+
+  // Returns the longest of several times from `stop_member` until member 1 has failed.
+  Duration measure_detection(const std::function<void()>& stop_member,
+                             const std::function<void()>& start_member) {
+    Duration time_max{};
+    for (int count = 0; count < 10; ++count) {
+      world.loop.run_for(20ms);
+      const TimePoint start_time = world.loop.get_time();
+      stop_member();
+      EXPECT_TRUE(wait_for_verdict(1, Verdict::kFailed, 2s));
+      time_max = std::max(time_max, world.loop.get_time() - start_time);
+      start_member();
+      EXPECT_TRUE(wait_for_verdict(1, Verdict::kGood, 2s));
+    }
+    return time_max;
+  }
+};
+
+TEST_F(BusyMembersTest, SilentMemberFailsSoonAfterTheFailureTimeout) {
+  simulation::Process& process = servers[1].process;
+  const Duration time =
+      measure_detection([&] { process.set_paused(true); }, [&] { process.set_paused(false); });
+  EXPECT_LE(time / 1ms, 3 * kFailureTimeout / 2ms);
+}
+
+TEST_F(BusyMembersTest, ExitedMemberFailsWithin10Ms) {
+  EXPECT_LT(measure_detection([&] { servers[1].crash(); }, [&] { servers[1].start(); }) / 1ms, 10);
+}
+
 TEST_F(FailureDetectorTest, RequestsThatWaitInAMemberAreNoFailure) {
   start_writes(0);
   callers[0].post_calls({.service_time = 3s});
