@@ -118,7 +118,9 @@ TEST_F(GroupSnapshotTest, HolderThatIsDeadAtTheRequestDelaysNoWrite) {
 TEST_F(GroupSnapshotTest, TakeoverBeforeTheReleaseFailsTheGroup) {
   stall_at_barrier();
   write(attach(h3_), kX);
-  EXPECT_FALSE(cluster_.get_record(volume_).is_snapshot_pending);
+  // The new holder's first report decides, long before the barrier's timeout.
+  EXPECT_TRUE(
+      cluster_.run_until([&] { return !cluster_.get_record(volume_).is_snapshot_pending; }, 5ms));
   EXPECT_EQ(wait_for_decision(), 0);
 }
 
