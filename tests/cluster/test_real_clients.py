@@ -32,14 +32,27 @@ def test_qemu_img_round_trips_an_image(shared_cluster, tmp_path):
     run_command("qemu-img", "compare", "-f", "raw", "-F", "qcow2", image, copy)
 
 
-def test_largest_volume_is_thin_and_takes_unaligned_io_at_its_end(shared_cluster):
-    size_bytes = shared_cluster.create_volume("largest", "16TiB")["size_bytes"]
-    uri = shared_cluster.attach_volume("largest")
-    assert int(run_command("nbdinfo", "--size", uri).stdout) == size_bytes == 16 * 1024 * GIB
+@pytest.mark.parametrize("stripe_count", [4, None])
+def test_largest_volume_is_thin_and_takes_unaligned_io_at_its_end(shared_cluster, stripe_count):
+    name = f"largest-{stripe_count}"
+    size_bytes = shared_cluster.create_volume(name, "64TiB", stripes=stripe_count)["size_bytes"]
+    uri = shared_cluster.attach_volume(name)
+    assert int(run_command("nbdinfo", "--size", uri).stdout) == size_bytes == 64 * 1024 * GIB
 
     offset = size_bytes - 70_001
     run_command("qemu-io", "-f", "raw", "-c", f"write -P 7 {offset} 70001",
-                "-c", f"read -P 7 {offset} 70001", "-c", f"read -P 0 {offset - MIB} {MIB}", uri)
+                "-c", f"read -P 7 {offset} 70001", "-c", f"read -P 0 {offset - MIB} {MIB}",
+                # Its block index differs from that of the end only above bit 31.
+                "-c", f"read -P 0 {offset % (16 << 40)} 70001", uri)
+
+
+def test_volume_grows_only_as_far_as_its_stripes_reach(shared_cluster):
+    shared_cluster.create_volume("narrow", "1GiB", stripes=2)
+    shared_cluster.run_keel("snapshot", "create", "narrow", "first")
+    for command in ["resize", "narrow"], ["clone", "narrow@first", "copy"]:
+        result = shared_cluster.run_keel("volume", *command, "--size=33TiB", expected_exit_code=1)
+        assert "stripe_count=2 can hold" in result.stderr
+    shared_cluster.run_keel("volume", "resize", "narrow", "--size=32TiB")
 
 
 @pytest.fixture

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 namespace keel {
@@ -12,8 +13,12 @@ inline constexpr std::uint32_t kChunkBlockCount = 16;
 inline constexpr std::uint32_t kChunkBytes = kChunkBlockCount * kBlockBytes;
 
 inline constexpr std::uint32_t kStripeCountMax = 32;
-inline constexpr std::uint64_t kVolumeBytesMax = std::uint64_t{16} << 40;
-inline constexpr std::uint64_t kStripeBlockCountMax = kVolumeBytesMax / kBlockBytes;
+inline constexpr std::uint64_t kVolumeBytesMax = std::uint64_t{64} << 40;
+inline constexpr std::uint64_t kStripeBlockCountMax = std::uint64_t{1} << 32;  // 16 TiB
+
+constexpr std::uint64_t get_volume_bytes_max(std::uint32_t stripe_count) {
+  return std::min(kVolumeBytesMax, stripe_count * kStripeBlockCountMax * kBlockBytes);
+}
 
 constexpr std::uint64_t divide_rounding_up(std::uint64_t dividend, std::uint64_t divisor) {
   return (dividend + divisor - 1) / divisor;

@@ -131,7 +131,9 @@ Result ClientConnection::assign_member(const Handshake& handshake) {
   const wire::Capability& capability = handshake.capability;
   if (capability.stripe_index >= capability.stripe_count ||
       capability.replaced_slot >= kSlotCount ||
-      capability.volume_block_count > kStripeBlockCountMax) {
+      capability.volume_block_count >
+          get_volume_bytes_max(std::min<std::uint32_t>(capability.stripe_count, kStripeCountMax)) /
+              kBlockBytes) {
     return Result::kInvalid;
   }
   auto member = context_.members.open_member(request.member_id, capability);

@@ -217,8 +217,9 @@ v1::GetCapacityResponse get_capacity(api::ControlClient& client,
   creation.origin.reset();  // A clone books as much as an empty volume.
   v1::GetCapacityResponse response;
   std::uint64_t admitted_bytes = 0;
-  std::uint64_t refused_bytes = kVolumeBytesMax + kCapacityStepBytes;
-  creation.size_bytes = kVolumeBytesMax;
+  creation.size_bytes = get_volume_bytes_max(
+      std::clamp(creation.stripe_count.value_or(kStripeCountMax), 1U, kStripeCountMax));
+  std::uint64_t refused_bytes = creation.size_bytes + kCapacityStepBytes;
   while (refused_bytes - admitted_bytes >
          std::max(kCapacityStepBytes, admitted_bytes / kCapacityPrecisionDivisor)) {
     try {

@@ -134,7 +134,7 @@ CLI::App& add_volume_command(CLI::App& group, const std::string& command_name,
 
 CLI::Option* add_size_option(CLI::App& command, auto& size_bytes) {
   return add_parsed_option(command, "--size", size_bytes, config::parse_size,
-                           "Such as 50GiB, up to 16TiB; units are powers of 1024")
+                           "Such as 50GiB, up to 64TiB; units are powers of 1024")
       ->type_name("SIZE")
       ->required();
 }

@@ -175,6 +175,7 @@ Transaction plan_publication(const Context& context, const api::PublishImageRequ
   validate_range("stripe_count", stripe_count, 1, kStripeCountMax);
   const QuorumLayout layout{choose_copy_count(context, request.copy_count, volume.tier)};
   volume.stripes.assign(stripe_count, make_stripe(layout));
+  validate_stripe_size(volume);
   Placer(context).place_volume(volume);
   return {state.make_write(std::move(volume)), state.make_admission_write()};
 }

@@ -50,6 +50,15 @@ std::uint32_t choose_copy_count(const Context& context,
                           tier.copy_count, tier.name));
 }
 
+void validate_stripe_size(const VolumeRecord& volume) {
+  const std::uint64_t size_bytes_max = get_volume_bytes_max(volume.stripes.size());
+  if (volume.size_bytes <= size_bytes_max) return;
+  throw Error(StatusCode::kInvalidArgument,
+              fmt::format("size_bytes={} exceeds the {} that stripe_count={} can hold; create a "
+                          "volume with more stripes",
+                          volume.size_bytes, size_bytes_max, volume.stripes.size()));
+}
+
 void validate_size(std::uint64_t size_bytes) {
   validate_range("size_bytes", size_bytes, api::kSectorBytes, kVolumeBytesMax);
   if (size_bytes % api::kSectorBytes == 0) return;

@@ -17,6 +17,8 @@ std::uint32_t choose_copy_count(const Context& context,
                                 const VolumeRecord* previous = nullptr);
 
 void validate_size(std::uint64_t size_bytes);
+// Throws Error unless the stripes of `volume` can hold its size.
+void validate_stripe_size(const VolumeRecord& volume);
 void validate_qos(const qos::Settings& qos);
 
 const api::Tier& get_tier(const Policy& policy, const std::string& name);

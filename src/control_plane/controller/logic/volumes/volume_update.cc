@@ -58,6 +58,7 @@ void apply_request(const Context& context, const UpdateVolumeRequest& request,
                       volume.name, granted_bytes, *request.size_bytes));
     }
     volume.size_bytes = *request.size_bytes;
+    validate_stripe_size(volume);
   }
   update_labels(volume.labels, request.labels, request.removed_label_keys);
   const api::Tier tier = request.tier ? get_tier(context.policy, *request.tier) : volume.tier;

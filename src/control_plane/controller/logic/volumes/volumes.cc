@@ -52,6 +52,7 @@ VolumeRecord build_empty_volume(const Context& context, const api::CreateVolumeR
   validate_range("stripe_count", stripe_count, 1, kStripeCountMax);
   const QuorumLayout layout{choose_copy_count(context, request.copy_count, volume.tier)};
   volume.stripes.assign(stripe_count, make_stripe(layout));
+  validate_stripe_size(volume);
   return volume;
 }
 
