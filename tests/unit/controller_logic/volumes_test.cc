@@ -42,7 +42,7 @@ TEST_F(VolumesTest, InvalidRequestsNameTheParameter) {
       {{"\xff", kGiB}, "UTF-8"},
       {{"a", 0}, "size_bytes=0"},
       {{"a", 1000}, "the next valid size is 1024"},
-      {{"a", 16384 * kGiB + 512}, "size_bytes="},
+      {{"a", 65536 * kGiB + 512}, "size_bytes="},
       {{"a", kGiB, "gold"}, "standard, performance, premium"},
       {{.name = "a", .size_bytes = kGiB, .limit_iops = 0}, "limit_iops=0"},
       {{.name = "a", .size_bytes = kGiB, .limit_iops = 10'000'001}, "limit_iops=10000001"},
