@@ -45,7 +45,7 @@ def run_backup_daemon(keel: Path, cluster_directory: Path, server: S3Server, nam
 
     with (directory / "log").open("a") as log, subprocess.Popen(
             [keel.with_name("keel-backup"), "--config", directory / "backup.toml"],
-            stderr=log) as process:
+            stderr=log, start_new_session=True) as process:
         try:
             deadline = time.monotonic() + START_TIMEOUT_SECONDS
             while not is_up():

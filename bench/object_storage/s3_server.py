@@ -49,7 +49,8 @@ class S3Server:
         with (self.directory / "log").open("a") as log:
             self.process = subprocess.Popen(
                 [MINIO_PATH or "minio", "server", "--address", self.address,
-                 self.directory / "data"], env=environment, stdout=log, stderr=log)
+                 self.directory / "data"], env=environment, stdout=log, stderr=log,
+                start_new_session=True)
         deadline = time.monotonic() + START_TIMEOUT_SECONDS
         while self.send_request("PUT", BUCKET_NAME, is_checked=False)[0] not in (200, 409):
             if self.process.poll() is not None or time.monotonic() > deadline:

@@ -9,7 +9,6 @@
 #include <boost/asio/ip/host_name.hpp>
 #include <future>
 #include <mutex>
-#include <random>
 #include <utility>
 
 #include "common/base/assert.h"
@@ -17,9 +16,9 @@
 #include "common/logging/log.h"
 #include "common/reactor/reactor.h"
 #include "control_plane/api/control_client.h"
-#include "control_plane/api/protocol_version.h"
 #include "control_plane/leases/lease_manager.h"
 #include "front_ends/library/client_identity.h"
+#include "front_ends/library/helper_cores.h"
 #include "front_ends/library/pause_tracker.h"
 
 namespace keel {
@@ -141,13 +140,15 @@ class LeaseAcquisition {
 }  // namespace
 
 struct Client::State {
-  explicit State(const config::ClientConfig& config, std::string holder = "")
-      : ping_timeout(config.ping_timeout),
-        control_client(api::make_client_options(config)),
-        holder_name(std::move(holder)) {}
+  explicit State(const ClientIdentity& identity)
+      : ping_timeout(identity.config.ping_timeout),
+        helper_count(identity.helper_count),
+        control_client(api::make_client_options(identity.config)),
+        holder_name(identity.holder) {}
   ~State() { control_client.cancel_calls(); }
 
   Duration ping_timeout;
+  std::uint32_t helper_count;
   api::ControlClient control_client;
   HolderName holder_name;
   leases::LeaseManager lease_manager{control_client};
@@ -157,11 +158,8 @@ struct IoContext::State {
   State(Client::State& client, const IoContextOptions& options)
       : client(client),
         reactor({.is_spinning = options.is_spinning}),
-        engine(client::create_engine(reactor, {.random_seed = std::random_device{}(),
-                                               .ping_timeout = client.ping_timeout,
-                                               .on_version_mismatch = api::log_version_mismatch})) {
-    reactor.add_poller(*engine);
-  }
+        helper_cores(client.helper_count, client.ping_timeout),
+        engine(helper_cores.create_home_engine(reactor)) {}
 
   void check_outside_completion() const {
     if (!is_polling) return;
@@ -205,6 +203,7 @@ struct IoContext::State {
 
   Client::State& client;
   reactor::Reactor reactor;
+  library::HelperCores helper_cores;
   std::unique_ptr<client::Engine> engine;
   library::PauseTracker pause_tracker;
   bool is_polling = false;
@@ -273,12 +272,10 @@ struct Volume::State {
 };
 
 Client::Client(const std::filesystem::path& config_path)
-    : state_(std::make_unique<State>(config_path.empty()
-                                         ? config::load_client_config()
-                                         : config::load_client_config(config_path))) {}
+    : Client(ClientIdentity{config_path.empty() ? config::load_client_config()
+                                                : config::load_client_config(config_path)}) {}
 
-Client::Client(const ClientIdentity& identity)
-    : state_(std::make_unique<State>(identity.config, identity.holder)) {}
+Client::Client(const ClientIdentity& identity) : state_(std::make_unique<State>(identity)) {}
 
 Client::~Client() = default;
 

@@ -10,6 +10,7 @@ namespace keel {
 struct ClientIdentity {
   config::ClientConfig config;
   std::string holder;
+  std::uint32_t helper_count = 0;  // Further threads of each IoContext, for its busy volumes.
 };
 
 }  // namespace keel
