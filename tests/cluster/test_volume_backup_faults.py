@@ -8,8 +8,8 @@ from volume_backups import needs_minio
 
 pytestmark = needs_minio
 
-# A pack of 8 MiB takes 8 s.
-SLOW_DAEMON = {"bandwidth": "1MiB/s", "transfers_per_job": 1}
+# A pack of 8 MiB takes 4 s.
+SLOW_DAEMON = {"bandwidth": "2MiB/s", "transfers_per_job": 1}
 
 
 def test_other_daemon_resumes_a_backup_and_a_paused_one_changes_nothing(backups):
@@ -79,6 +79,8 @@ def test_full_slow_and_unreachable_bucket_show_in_the_status_and_only_delay_jobs
     assert backups.list_states() == {job["backup_id"]: "creating"}
     cancelled_job = backups.run_backup("create", "data", "--no-wait")
     backups.run_backup("cancel", cancelled_job["job_id"])
+    cluster.detach_volume("data")
+    assert "is unfinished" in backups.get_error("volume", "delete", "data")
 
     server.start_server()
     server.set_quota(0)
@@ -88,4 +90,23 @@ def test_full_slow_and_unreachable_bucket_show_in_the_status_and_only_delay_jobs
     backups.wait_for_problem("the bucket is slow")
     server.process.send_signal(signal.SIGCONT)
     backups.wait_for_job(verification)
+    cluster.run_keel("volume", "delete", "data")
     backups.verify_restore(job, disk.expected_data)
+
+
+def test_backup_and_restore_continue_without_a_node_and_across_a_controller_restart(backups):
+    cluster = backups.cluster
+    disk = create_filled_volume(cluster, "32MiB", stripes=4)
+    backups.start_daemon(bandwidth="16MiB/s", transfers_per_job=1)
+    for command in "create", "restore":
+        job = backups.run_backup(*(["create", "data"] if command == "create" else
+                                   ["restore", *backups.list_states(), "restored"]), "--no-wait")
+        backups.wait_for_job(job, lambda job: job["done_bytes"] > 0)
+        node_name = cluster.get_stripe_nodes("data" if command == "create" else "restored")[0]
+        for process_name in node_name, "controller-0":
+            cluster.run_dev("kill", process_name)
+        cluster.run_dev("start", "controller-0")
+        backups.wait_for_job(job)
+        cluster.run_dev("start", node_name)
+        cluster.wait_until_healthy()
+    backups.verify_volume("restored", disk.expected_data)

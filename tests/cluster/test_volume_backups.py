@@ -1,11 +1,12 @@
 """`keel backup` with a real S3 server."""
 
 import functools
+import hashlib
 
 from api_client import create_tenant
 from bucket_reader import BucketReader
 from checked_disk import BLOCK_BYTES, CheckedDisk, create_filled_volume
-from harness import GIB, KIB, MIB, wait_until
+from harness import GIB, KIB, MIB, run_command, wait_until
 from volume_backups import BackupSetup, needs_minio
 
 pytestmark = needs_minio
@@ -77,6 +78,18 @@ def test_backup_follows_a_snapshot_a_rename_and_a_rollback(backups):
     assert len(cluster.query_json("snapshot", "list", "a@b/ü")) == 2
 
 
+def test_backup_of_a_clone_has_the_blocks_of_its_image(backups):
+    cluster = backups.cluster
+    backups.start_daemon()
+    disk = create_filled_volume(cluster, "2MiB")
+    cluster.run_keel("snapshot", "create", "data", "base")
+    cluster.run_keel("image", "publish", "data@base", "debian")
+    cluster.run_keel("volume", "clone", "debian", "vm", "--stripes=3")
+    disk.connect(cluster.attach_volume("vm"))
+    disk.write_random_blocks(10)
+    backups.verify_restore(backups.run_backup("create", "vm"), disk.expected_data)
+
+
 def test_new_cluster_restores_a_tenants_group_from_the_bucket_and_the_key(
         backups, start_cluster, tmp_path, exit_stack):
     cluster, bucket_settings = backups.cluster, {"prefix": "site/a"}
@@ -103,6 +116,11 @@ def test_new_cluster_restores_a_tenants_group_from_the_bucket_and_the_key(
     daemon.terminate()
     assert daemon.wait() == 0
     cluster.destroy()
+    # These precede the descriptors, which are then on the listing's second page.
+    (tmp_path / "empty").touch()
+    run_command(*backups.server.get_curl_command(hashlib.sha256().hexdigest()), "--fail",
+                "--parallel", "--upload-file", tmp_path / "empty",
+                f"{backups.server.bucket_url}/site/a/backups/-[1-1000]")
 
     second = BackupSetup(start_cluster(tmp_path / "second", media="ram"), backups.server,
                          exit_stack)

@@ -1,4 +1,5 @@
 #include "front_ends/csi/catalog.h"
+#include "control_plane/api/volume_backup.h"
 
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
@@ -83,7 +84,8 @@ api::SnapshotName get_temporary_snapshot_name(const std::string& source_name,
 }
 
 bool is_temporary(const api::SnapshotInfo& snapshot) {
-  return snapshot.name.starts_with(kTemporarySnapshotPrefix);
+  return snapshot.name.starts_with(kTemporarySnapshotPrefix) ||
+         api::is_backup_snapshot_name(snapshot.name);
 }
 
 std::string get_snapshot_id(const api::SnapshotInfo& snapshot) {

@@ -39,6 +39,7 @@ api::VolumeInfo get_volume(api::ControlClient& client, const std::string& name);
 // A clone of a volume starts from a temporary snapshot, which CSI does not see.
 api::SnapshotName get_temporary_snapshot_name(const std::string& source_name,
                                               const std::string& clone_name);
+// That also holds for the snapshots of `keel backup`.
 bool is_temporary(const api::SnapshotInfo& snapshot);
 
 std::string get_snapshot_id(const api::SnapshotInfo& snapshot);

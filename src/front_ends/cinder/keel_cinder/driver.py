@@ -26,6 +26,7 @@ BOOKING_FACTOR_MAX = 3.05
 DEFAULT_TIER = "standard"
 TIER_SPEC_KEY = "keel:tier"
 UPDATE_TIMEOUT_SECONDS = 3600
+BACKUP_SNAPSHOT_PATTERN = re.compile("backup-[0-9a-f]{16}")
 TEMPORARY_SNAPSHOT_PREFIX = "cinder-clone-"
 # After a reboot, a path such as /dev/nvme0n1 could be the device of another volume.
 DEVICE_PATH_PREFIX = "/dev/disk/by-id/nvme-Keel_"
@@ -189,6 +190,8 @@ class KeelDriver(driver.VolumeDriver):  # type: ignore[misc]
     def delete_volume(self, volume: Volume) -> None:
         with contextlib.suppress(MissingObjectError):
             for snapshot in self._run_as_tenant("snapshot", "list", volume.name):
+                if BACKUP_SNAPSHOT_PATTERN.fullmatch(snapshot["name"]):
+                    continue  # Keel deletes it with the volume.
                 if not snapshot["name"].startswith(TEMPORARY_SNAPSHOT_PREFIX):
                     LOG.error("Volume %s has the snapshot %s, which Cinder does not manage.",
                               volume.name, snapshot["name"])

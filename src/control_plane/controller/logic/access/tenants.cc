@@ -71,7 +71,8 @@ Transaction plan_tenant_deletion(const Context& context, const std::string& name
         fmt::format("tenant \"{}\" has {} volumes and {} tokens; delete and revoke them first",
                     name, volume_count, token_count));
   }
-  check_no_backups(state, name);
+  if (Transaction removals = plan_tenant_job_removal(state, name); !removals.empty())
+    return removals;
   Transaction transaction = make_tenant_transaction(state, name, std::monostate{});
   for (const auto& [key, record] : state.list_deleted_io(name))
     transaction.push_back(state.make_write(key, std::monostate{}));

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control_plane/api/snapshot_group.h"
+#include "control_plane/controller/logic/volume_backups/backup_jobs.h"
 #include "control_plane/controller/logic/volume_backups/backup_requests.h"
 #include "control_plane/controller/logic/volumes/volume_settings.h"
 #include "keel/status.h"
@@ -144,14 +145,21 @@ Transaction plan_catalog_update(const ClusterState& state, const api::BackupCata
   return transaction;
 }
 
-void check_no_backups(const ClusterState& state, const std::string& tenant) {
+Transaction plan_tenant_job_removal(const ClusterState& state, const std::string& tenant) {
   const BackupTable& table = state.get_backup_table();
   const std::size_t backup_count = list_tenant_values(table.backups, tenant).size();
   const std::size_t schedule_count = list_tenant_values(table.schedules, tenant).size();
-  if (backup_count + schedule_count == 0) return;
-  throw Error(StatusCode::kConflict,
-              fmt::format("tenant \"{}\" has {} backups and {} backup schedules; delete them first",
-                          tenant, backup_count, schedule_count));
+  if (backup_count + schedule_count > 0) {
+    throw Error(
+        StatusCode::kConflict,
+        fmt::format("tenant \"{}\" has {} backups and {} backup schedules; delete them first",
+                    tenant, backup_count, schedule_count));
+  }
+  Transaction transaction;
+  for (const BackupJobRecord* job : list_tenant_values(table.jobs, tenant))
+    if (transaction.size() < kTransactionVolumeCountMax)
+      transaction.push_back(make_job_removal(state, *job));
+  return transaction;
 }
 
 }  // namespace keel::controller

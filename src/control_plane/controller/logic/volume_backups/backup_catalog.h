@@ -28,8 +28,8 @@ Transaction plan_base_invalidation(const ClusterState& state, const std::string&
 
 Transaction plan_catalog_update(const ClusterState& state, const api::BackupCatalogUpdate& update);
 
-// Throws Error with kConflict if the tenant has backups or schedules, which a later tenant of the
-// same name would get.
-void check_no_backups(const ClusterState& state, const std::string& tenant);
+// Removes some of the tenant's jobs, which a later tenant of the same name would see. Throws Error
+// with kConflict if it has backups or schedules.
+Transaction plan_tenant_job_removal(const ClusterState& state, const std::string& tenant);
 
 }  // namespace keel::controller

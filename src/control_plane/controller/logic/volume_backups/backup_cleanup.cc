@@ -81,8 +81,7 @@ void add_old_job_removals(const ClusterState& state, const std::string& tenant,
   for (; jobs.size() >= kFinishedJobCountMax && transaction.size() < kTransactionVolumeCountMax &&
          jobs.back()->end_time_ms + kResultLifetimeMs < time_ms;
        jobs.pop_back()) {
-    transaction.push_back(state.make_write(
-        std::string{kBackupJobKeyPrefix} + jobs.back()->info.job_id, std::monostate{}));
+    transaction.push_back(make_job_removal(state, *jobs.back()));
   }
 }
 

@@ -124,6 +124,10 @@ Write make_write(const ClusterState& state, BackupJobRecord job) {
   return state.make_write(key, std::move(job));
 }
 
+Write make_job_removal(const ClusterState& state, const BackupJobRecord& job) {
+  return state.make_write(std::string{kBackupJobKeyPrefix} + job.info.job_id, std::monostate{});
+}
+
 const BackupJobRecord& get_job(const Context& context, const std::string& job_id) {
   api::validate_backup_id("job_id", job_id);
   const BackupJobRecord* job = context.state.get_backup_table().find_job(job_id);
@@ -311,6 +315,20 @@ api::AttachRequest admit_backup_attach(const Context& context, api::AttachReques
   volume.backup_access = {
       job_id, table.daemons.at(job->info.daemon_name.value()).record.info.bytes_per_second_max};
   return request;
+}
+
+void check_not_being_backed_up(const ClusterState& state, const VolumeRecord& volume) {
+  for (const BackupJobRecord* job :
+       list_tenant_values(state.get_backup_table().jobs, volume.tenant)) {
+    if (job->info.kind != BackupJobKind::kCreate || job->info.is_finished() ||
+        std::ranges::count(job->volume_ids, volume.volume_id) == 0)
+      continue;
+    throw Error(
+        StatusCode::kConflict,
+        fmt::format(
+            "backup {} of volume \"{}\" is unfinished; wait for it, or run `keel backup cancel`",
+            job->info.job_id, volume.name));
+  }
 }
 
 void check_not_being_restored(const VolumeRecord& volume) {

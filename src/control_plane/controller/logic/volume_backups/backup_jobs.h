@@ -11,6 +11,7 @@ namespace keel::controller {
 inline constexpr std::size_t kBackupDaemonCountMax = 64;
 
 Write make_write(const ClusterState& state, BackupJobRecord job);
+Write make_job_removal(const ClusterState& state, const BackupJobRecord& job);
 // Throws Error with kNotFound unless the context's tenant has the job.
 const BackupJobRecord& get_job(const Context& context, const std::string& job_id);
 const BackupJobRecord* find_active_job(const ClusterState& state, const std::string& backup_id);
@@ -43,5 +44,7 @@ api::AttachRequest admit_backup_attach(const Context& context, api::AttachReques
                                        VolumeRecord& volume);
 // Throws Error with kConflict if a job has yet to fill the volume.
 void check_not_being_restored(const VolumeRecord& volume);
+// Throws Error with kConflict if a backup of the volume is unfinished.
+void check_not_being_backed_up(const ClusterState& state, const VolumeRecord& volume);
 
 }  // namespace keel::controller

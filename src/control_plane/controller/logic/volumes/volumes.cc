@@ -9,6 +9,7 @@
 #include "control_plane/controller/logic/access/volume_keys.h"
 #include "control_plane/controller/logic/monitoring/status.h"
 #include "control_plane/controller/logic/placement/placement.h"
+#include "control_plane/controller/logic/volume_backups/backup_jobs.h"
 #include "control_plane/controller/logic/volumes/clone_placement.h"
 #include "control_plane/controller/logic/volumes/clones.h"
 #include "control_plane/controller/logic/volumes/images.h"
@@ -301,7 +302,13 @@ Transaction plan_delete(const Context& context, VolumeId volume_id, bool deletes
                             volume->name, holder));
   }
   const ClusterState& state = context.state;
-  if (const std::size_t snapshot_count = count_snapshots(state, *volume);
+  if (!volume->is_deleting && !deletes_snapshots) check_not_being_backed_up(state, *volume);
+  // The snapshots that backups have taken only serve the next backup.
+  const auto is_user_snapshot = [](const SnapshotRecord* snapshot) {
+    return !api::is_backup_snapshot_name(snapshot->name);
+  };
+  if (const auto snapshot_count =
+          std::ranges::count_if(list_snapshot_records(state, *volume), is_user_snapshot);
       snapshot_count > 0 && !deletes_snapshots) {
     throw Error(
         StatusCode::kConflict,
