@@ -48,3 +48,13 @@ like loss, and a lossy path has no backoff and learns no timeout.
 
 The third row failed because a queue delays the very answers that would end it. Hedges and bypasses needed no change: they have a budget
 of an eighth of the requests, and need an answer of the other replica.
+
+## Probes on 400 machines
+That run had no storm, but 100 to 155 probes in 1,000 requests. Its machines stall for milliseconds several times a second, and a silence of over
+two timeouts teaches the timeout nothing. A model with stalls of 2 to 64 ms gave 128. **These gains are simulated only:**
+
+| Change | Probes in 1,000 requests |
+|---|---|
+| **The other members are probed after a further timeout on a long path, instead of a quarter (chosen)** | 77, with the same p99 |
+| An unused timeout falls by 1/16 a second instead of 1/4 | 99. Recovery from a congestion would take a minute |
+| Every silence raises the timeout | 110. It would learn to tolerate stalls |

@@ -70,6 +70,7 @@ class ClientConnection final : public Connection {
            window_.get_bytes() < CongestionWindow::kInitialBytes;
   }
 
+  bool is_path_long() const { return window_.get_base_round_trip() >= kLongRoundTrip; }
   // The path is long, and no packet is waiting that a further request could share.
   bool needs_new_packet() const { return is_path_long() && !waits_for_slack(); }
 
@@ -101,7 +102,6 @@ class ClientConnection final : public Connection {
   void complete_header(PacketHeader& header) override;
   void on_sweep() override;
 
-  bool is_path_long() const { return window_.get_base_round_trip() >= kLongRoundTrip; }
   Duration get_sharing_delay() const;
   Duration choose_sharing_delay();
 

@@ -18,6 +18,8 @@ constexpr Duration kGraceTimeMax = 8 * ClientConnection::kTimeoutMin;
 // Most silences end soon after the timeout, and then need no probes of the others. Those of a busy
 // server are frequent, and the probes of all its clients would overload the others too.
 Duration get_grace_time(const ClientConnection& suspect) {
+  // The delays of a long path have a heavy tail. See journal/bugs/probe-storm.md.
+  if (suspect.is_path_long()) return suspect.get_timeout();
   const Duration time = suspect.get_timeout() / 4;
   return std::max(time, std::min(time * (1 << suspect.get_recent_silence_count()), kGraceTimeMax));
 }

@@ -95,6 +95,19 @@ class ProbeStormTest : public testing::Test {
     start_requests(groups.size(), /*mean_interval=*/33ms, duration);
   }
 
+  // From now on, `process` stalls for 2 to 64 ms about six times a second.
+  void stall_at_random(simulation::Process& process) {
+    Duration delay = world.random.draw_duration({}, 300ms);
+    if (process.is_paused()) {
+      delay = world.random.draw_duration(2ms, 4ms);
+      for (int count = 0; count < 2; ++count) delay *= 1 << world.random.draw_below(3);
+    }
+    world.loop.schedule(delay, [this, &process] {
+      process.set_paused(!process.is_paused());
+      stall_at_random(process);
+    });
+  }
+
   // Returns the sorted latencies of the requests that were answered since the last call.
   std::vector<Duration> take_latencies() {
     std::vector<Duration> latencies;
@@ -156,6 +169,18 @@ TEST_F(ProbeStormTest, OnsetOfJitterFarAboveTheTimeoutDelaysRequestsOnlyBriefly)
   EXPECT_LE(get_probe_count(), 4 * take_latencies().size());
   world.loop.run_for(1s);
   EXPECT_LE(to_microseconds(get_p99(take_latencies())), 21'000);
+}
+
+TEST_F(ProbeStormTest, FrequentShortStallsOnALongPathAddFewProbes) {
+  set_one_way_latency(1500us, 4ms);
+  add_groups(40);
+  for (EchoServer& server : servers) stall_at_random(server.process);
+  start_requests(40, /*mean_interval=*/33ms, /*duration=*/15s);
+  world.loop.run_for(2s);
+  take_latencies();
+  const std::uint64_t initial_probe_count = get_probe_count();
+  world.loop.run_for(12s);
+  EXPECT_LE((get_probe_count() - initial_probe_count) * 1000 / take_latencies().size(), 100);
 }
 
 TEST_F(ProbeStormTest, StallsOfASecondOnASlowNetworkAddFewProbes) {
