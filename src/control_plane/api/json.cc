@@ -131,6 +131,13 @@ KEEL_JSON_FIELDS(RecoveryBudget, reservation_iops, limit_iops);
 KEEL_JSON_FIELDS(StoreDirective, store_id, is_refused, refusal_reason, members, recovery_budget,
                  witness_space_bytes, needs_inventory, may_start_serving, next_generation, node_key,
                  queried_volume_ids, inventory_cursor, feature_level);
+// After a controller's start, each node gets the whole lists of all its stores.
+template <>
+inline constexpr bool kHasLongList<MemberList> = true;
+template <>
+inline constexpr bool kHasLongList<StoreDirective> = true;
+template <>
+inline constexpr bool kHasLongList<HeartbeatReply> = true;
 KEEL_JSON_FIELDS(HeartbeatReply, stores, may_format_quarantined, may_format_blank, effect_revision,
                  recorded_generations, needs_repetition);
 

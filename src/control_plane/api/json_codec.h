@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/strings/escaping.h>
-#include <absl/strings/str_join.h>
 #include <fmt/format.h>
 
 #include <array>
@@ -65,6 +64,12 @@ struct JsonEnumerators;
 template <typename T>
 inline constexpr bool kRejectsUnknownKeys = false;
 
+// Set it for a type that can contain a long list. Its text then has one document for each field.
+template <typename T>
+inline constexpr bool kHasLongList = false;
+template <typename T>
+inline constexpr bool kHasLongList<std::optional<T>> = kHasLongList<T>;
+
 // The position of a value in a document, as a chain of stack frames.
 struct JsonPath {
   const JsonPath* parent = nullptr;
@@ -99,7 +104,9 @@ concept NamedEnumeration = requires {
   JsonEnumerators<T>::kNames;
 };
 template <typename T>
-concept Optional = std::same_as<T, std::optional<typename T::value_type>>;
+concept Optional = requires(T value) {
+  value.has_value();
+};
 template <typename T>
 concept Vector = !std::same_as<T, std::string> && requires(T value) {
   value.resize(0);
@@ -277,19 +284,43 @@ Json describe_json(Json& schemas) {
 }
 
 template <typename T>
-std::string encode_json(const T& value, int indent) {
-  // A document takes about ten times the memory of its text, so a list has one for each element.
-  if constexpr (Vector<T>) {
-    if (indent < 0) {
-      const auto append_element = [](std::string* text, const auto& element) {
-        *text += encode_json(element);
-      };
-      return "[" + absl::StrJoin(value, ",", append_element) + "]";
-    }
-  }
+void append_document(const T& value, int indent, std::string& text) {
   JsonArena arena;
-  return std::string{arena.store_value(write_value(value))
-                         .dump(indent, ' ', false, Json::error_handler_t::replace)};
+  text += arena.store_value(write_value(value))
+              .dump(indent, ' ', false, Json::error_handler_t::replace);
+}
+
+// A document takes about ten times the memory of its text, so a list has one for each element.
+template <typename T>
+void append_compact_json(const T& value, std::string& text) {
+  const char* separator = "";
+  if constexpr (Vector<T>) {
+    text += '[';
+    for (const auto& element : value)
+      append_compact_json(element, text += std::exchange(separator, ","));
+    text += ']';
+  } else if constexpr (kHasLongList<T> && Optional<T>) {
+    append_compact_json(*value, text);
+  } else if constexpr (kHasLongList<T>) {
+    text += '{';
+    JsonFields<T>::visit(value, [&]<typename Field>(const char* key, const Field& field) {
+      if constexpr (Optional<Field>) {
+        if (!field) return;
+      }
+      append_compact_json(field,
+                          text += fmt::format("{}\"{}\":", std::exchange(separator, ","), key));
+    });
+    text += '}';
+  } else {
+    append_document(value, /*indent=*/-1, text);
+  }
+}
+
+template <typename T>
+std::string encode_json(const T& value, int indent) {
+  std::string text;
+  indent < 0 ? append_compact_json(value, text) : append_document(value, indent, text);
+  return text;
 }
 
 template <typename T>

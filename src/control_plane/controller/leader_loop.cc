@@ -9,6 +9,12 @@
 namespace keel::controller {
 namespace {
 
+constexpr Duration kIdleIntervalMin = 100ms;
+// The cache cannot follow etcd during a plan, so one that finds no work is followed by a pause of
+// this multiple of its duration.
+constexpr int kIdleFactor = 9;
+constexpr Duration kIdleIntervalMax = 500ms;
+
 void log_volume_change(const ClusterState& state, const VolumeRecord& volume) {
   const VolumeRecord& previous = *state.find_volume(volume.volume_id);
   if (volume.lease.epoch != previous.lease.epoch) {
@@ -18,7 +24,7 @@ void log_volume_change(const ClusterState& state, const VolumeRecord& volume) {
                                                     {"previous_holder", previous.lease.holder}});
   }
   for (std::size_t index = 0; index < volume.stripes.size(); ++index) {
-    const std::optional<Candidate>& candidate = volume.stripes[index].candidate;
+    const BoxedOptional<Candidate>& candidate = volume.stripes[index].candidate;
     if (candidate == previous.stripes[index].candidate) continue;
     if (candidate) {
       logging::log_info(
@@ -47,22 +53,29 @@ LeaderLoop::LeaderLoop(Database& database, WakeSignal& repair_signal, std::strin
       election_(name_),
       election_thread_(repeat_task, "the election", std::ref(election_signal_),
                        [this] { return update_election(); }),
-      repair_thread_(repeat_task, "the repair planner", std::ref(repair_signal),
-                     [this] { return advance_repairs(); }) {}
+      repair_thread_([this, &repair_signal](const std::stop_token& stop) {
+        repeat_task(stop, "the repair planner", repair_signal, [&] {
+          if (const Duration delay = advance_repairs(); delay > Duration{})
+            repair_signal.wait_for(stop, delay);
+          return true;
+        });
+      }) {}
 
 bool LeaderLoop::update_election() {
   return database_.try_commit_plan(std::bind_front(&Election::plan_election, &election_));
 }
 
-bool LeaderLoop::advance_repairs() {
+Duration LeaderLoop::advance_repairs() {
   std::vector<wire::Lease> leases;
   Revision revision{};
   bool has_writes = false;
   bool needs_admission = false;
+  Duration plan_duration{};
   const bool is_applied = database_.try_commit_plan(
       [&](const Context& context) {
         revision = context.state.get_revision();
         Transaction transaction = plan_leader_repairs(context, leases);
+        plan_duration = BootClock::now() - context.now;
         has_writes = !transaction.empty();
         needs_admission = writes_admission(transaction);
         return transaction;
@@ -74,7 +87,8 @@ bool LeaderLoop::advance_repairs() {
     claims_admission_ = needs_admission;
   }
   if (planner_) compact_if_due(revision);
-  return has_writes;
+  return has_writes ? Duration{}
+                    : std::clamp(kIdleFactor * plan_duration, kIdleIntervalMin, kIdleIntervalMax);
 }
 
 Transaction LeaderLoop::plan_leader_repairs(const Context& context,

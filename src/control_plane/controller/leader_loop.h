@@ -22,9 +22,10 @@ class LeaderLoop {
              Duration compaction_interval, LeaseCallback on_leases);
 
  private:
-  // Both return whether more work may be ready at once.
+  // Returns whether more work may be ready at once.
   bool update_election();
-  bool advance_repairs();
+  // Returns how long to wait before the next call.
+  Duration advance_repairs();
   Transaction plan_leader_repairs(const Context& context, std::vector<wire::Lease>& leases);
   void compact_if_due(Revision revision);
 

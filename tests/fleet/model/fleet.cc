@@ -17,6 +17,10 @@ using namespace controller;
 
 // Heartbeats and plans come only once in a step, which lengthens the reported durations a little.
 constexpr Duration kStepDuration = 1min;
+// `bench/rebuild` measures both: the share of its recovery limit that a copy gets, and the time
+// from the loss to its start and from its end to the swap.
+constexpr double kCopyEfficiency = 0.99;
+constexpr Duration kCopyOverhead = 3s;
 // Longer than the replacement_timeout.
 constexpr unsigned kIdleStepCount = 15;
 
@@ -166,7 +170,8 @@ bool Fleet::advance_copies(double written_fraction, TimePoint start_time, CopySu
 
   const RecoveryBudget budget =
       build_heartbeat_reply(get_context(), nodes_.back()).stores.front().recovery_budget;
-  const double step_bytes = kStepDuration / 1.0s * budget.limit_iops * kBlockBytes;
+  const double step_bytes =
+      kCopyEfficiency * (kStepDuration / 1.0s) * budget.limit_iops * kBlockBytes;
   for (const VolumeId volume_id : volume_ids) {
     const VolumeRecord& volume = *state_.find_volume(volume_id);
     const double stripe_bytes = written_fraction * volume.size_bytes / volume.stripes.size();
@@ -176,12 +181,15 @@ bool Fleet::advance_copies(double written_fraction, TimePoint start_time, CopySu
       if (!stripe.candidate) continue;
       if (const std::vector<StoreId> stores = list_copying_stores(stripe); !stores.empty()) {
         const MemberId member_id = stripe.candidate->member.member_id;
-        copied_bytes_[member_id] +=
+        const double share_bytes =
             step_bytes / std::max(copy_counts[stores[0]], copy_counts[stores[1]]);
-        if (copied_bytes_[member_id] < stripe_bytes) continue;
+        const double excess_bytes = (copied_bytes_[member_id] += share_bytes) - stripe_bytes;
+        if (excess_bytes < 0) continue;
         copied_bytes_.erase(member_id);
         summary.copied_bytes += stripe_bytes;
-        summary.copy_times.push_back(now_ - start_time);
+        summary.copy_times.push_back(
+            now_ - start_time + kCopyOverhead -
+            std::chrono::duration_cast<Duration>(kStepDuration * excess_bytes / share_bytes));
         summary.source_nodes.insert(state_.get_store(stores[0]).node_name);
         summary.target_nodes.insert(state_.get_store(stores[1]).node_name);
       }

@@ -74,7 +74,7 @@ void measure_rebuilds(std::string_view event, std::uint32_t event_count, Fleet& 
     const CopySummary summary = fleet.run_until_settled(/*written_fraction=*/1);
     if (summary.copy_times.empty()) continue;
     times.insert(times.end(), summary.copy_times.begin(), summary.copy_times.end());
-    last_time_sum += summary.copy_times.back();
+    last_time_sum += std::ranges::max(summary.copy_times);
   }
   if (times.empty()) return;
   std::ranges::sort(times);

@@ -76,7 +76,7 @@ TEST_P(ExcludedReplicaTest, ExcludedReplicaIsTheFirstOfTwoDrainedMembers) {
 }
 
 TEST_P(ExcludedReplicaTest, DrainKeepsItsCandidateIfTheExcludedReplicaCanRejoin) {
-  const std::optional<Candidate> candidate = get_stripe().candidate;
+  const auto candidate = get_stripe().candidate;
   run_planner(5s);
   EXPECT_EQ(get_stripe().candidate, candidate);
   replace_member(GetParam());

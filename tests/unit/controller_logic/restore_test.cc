@@ -1250,8 +1250,8 @@ class PendingResizeRestoreTest : public RestoreTest {
     restore_backup(edit_restore);
     const ViewId view_id = get_first_of_epoch<ViewId>(kEpoch);
     for (api::Heartbeat& node : nodes) {
-      for (auto [member_id, record] : lost.get_store(node.stores[0].store_id).members) {
-        record.known_revision = {};
+      for (const auto& [member_id, entry] : lost.get_store(node.stores[0].store_id).members) {
+        const MemberRecord record = lost.build_member_record(member_id, entry);
         node.inventories[0].entries.push_back(
             {record, {view_id, view_id, Sequence{1}}, Sequence{1}});
       }

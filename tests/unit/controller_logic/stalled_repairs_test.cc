@@ -101,9 +101,9 @@ TEST_F(StalledRepairsTest, PartialCopyThatBlocksNobodyWaitsForTheReplacementTime
   run_engine(5s, /*is_copying=*/true);
   const Candidate candidate = get_stripe().candidate.value();
   run_engine(policy.replacement_timeout - 5s);
-  EXPECT_EQ(get_stripe().candidate, candidate);
+  EXPECT_EQ(get_stripe().candidate.value(), candidate);
   run_engine(10s);
-  EXPECT_NE(get_stripe().candidate, candidate);
+  EXPECT_NE(get_stripe().candidate.value_or({}), candidate);
 }
 
 TEST_F(StalledRepairsTest, StatusDistinguishesAStalledRepairFromOneThatCopies) {
@@ -151,7 +151,7 @@ TEST_F(StalledRepairsTest, CandidateThatWaitsForAResyncIsKept) {
     ++nodes[get_node_index(get_stripe().members[1].store_id)].stores[0].statistics.synced_bytes;
     run_engine(1s);
   }
-  EXPECT_EQ(get_stripe().candidate, candidate);
+  EXPECT_EQ(get_stripe().candidate.value(), candidate);
 }
 
 TEST_F(StalledRepairsTest, DrainWithoutATargetLetsAPendingResizeFinish) {

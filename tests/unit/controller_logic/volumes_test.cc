@@ -12,11 +12,11 @@ class VolumesTest : public LogicTest {
 
 TEST_F(VolumesTest, TierAndSizeDetermineTheDefaults) {
   policy.space_overcommit = 100;
-  const VolumeRecord& standard = create_volume({.name = "a", .size_bytes = 50 * kGiB});
+  const VolumeRecord& standard = create_volume({.name = "a", .size_bytes = 48 * kGiB});
   EXPECT_EQ(standard.qos, (qos::Settings{250, 3000, 125 << 20, 1}));
   EXPECT_EQ(standard.stripes.size(), 1);
   EXPECT_EQ(create_volume({"b", 50 * kGiB, "premium"}).stripes.size(), 4);
-  EXPECT_EQ(create_volume({"c", 65 * kGiB}).stripes.size(), 2);
+  EXPECT_EQ(create_volume({"c", 49 * kGiB}).stripes.size(), 2);
   EXPECT_EQ(create_volume({"d", 16384 * kGiB}).stripes.size(), 32);
   EXPECT_EQ(create_volume({"e", 512, "premium"}).stripes.size(), 1);
   EXPECT_NE(standard.volume_key, state.get_volume("b").volume_key);

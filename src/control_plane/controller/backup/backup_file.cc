@@ -21,10 +21,6 @@ using Json = nlohmann::json;
 constexpr std::uint32_t kBackupVersion = 1;
 constexpr std::size_t kPartBytes = 4 << 20;
 
-std::string compute_hash(std::string_view text) {
-  return security::format_hex(security::compute_sha256(text));
-}
-
 [[noreturn]] void reject_file(const std::filesystem::path& path, std::string_view reason) {
   throw Error(StatusCode::kInvalidArgument, fmt::format("{} {}", path.native(), reason));
 }
@@ -57,16 +53,53 @@ void encode_backup(const Backup& backup, const config::PartWriter& write_part) {
   write_part("\n");
 }
 
-// Reads the line after `header`. Returns nothing if either is damaged.
-std::optional<Backup> read_backup(const Json& header, std::istream& file) {
-  std::string line;
-  std::getline(file, line);
-  if (!header.contains("sha256") || header["sha256"] != compute_hash(line)) return std::nullopt;
-  Backup backup{header.at("revision"), header.at("time_us")};
-  Json records = Json::parse(std::exchange(line, {}));
-  // Each value's text is freed once it is decoded.
-  for (auto& [key, value] : records.get_ref<Json::object_t&>())
-    absl::Base64Unescape(std::exchange(value, nullptr).get<std::string>(), &backup.records[key]);
+// Reads and hashes one line of a file in parts. A fleet's records take hundreds of MiB.
+class LineBuffer : public std::streambuf {
+ public:
+  explicit LineBuffer(std::istream& file) : file_(file) {}
+
+  // Skips the rest of the line, and returns its hash.
+  std::string finish_line() {
+    while (underflow() != traits_type::eof()) continue;
+    file_.ignore();
+    return security::format_hex(hasher_.finish_digest());
+  }
+
+ private:
+  int_type underflow() override {
+    if (file_.peek() == '\n' || !file_.get(part_.data(), std::ssize(part_), '\n'))
+      return traits_type::eof();
+    hasher_.add_text({part_.data(), static_cast<std::size_t>(file_.gcount())});
+    setg(part_.data(), part_.data(), part_.data() + file_.gcount());
+    return traits_type::to_int_type(part_.front());
+  }
+
+  std::istream& file_;
+  security::Sha256Hasher hasher_;
+  std::array<char, 16 << 10> part_;
+};
+
+// Reads the line after `header`. Returns nothing if either is damaged. A record that `known` has
+// with the same value becomes a deletion.
+std::optional<Backup> read_backup(const Json& header, std::istream& file, const Backup& known) {
+  Backup backup;
+  std::string key;
+  const auto take_value = [&](int, Json::parse_event_t event, Json& json) {
+    if (event == Json::parse_event_t::key) key = json;
+    if (event != Json::parse_event_t::value || !json.is_string()) return true;
+    std::string value;
+    absl::Base64Unescape(std::exchange(json, nullptr).get<std::string>(), &value);
+    const auto entry = known.records.find(key);
+    backup.records[key] = entry != known.records.end() && entry->second == value ? "" : value;
+    return true;
+  };
+  LineBuffer line{file};
+  const Json keys = Json::parse(std::istream{&line}, take_value, /*allow_exceptions=*/false);
+  const std::string hash = line.finish_line();
+  if (!header.contains("sha256") || header["sha256"] != hash || !keys.is_object())
+    return std::nullopt;
+  backup.revision = header.at("revision");
+  backup.time_us = header.at("time_us");
   return backup;
 }
 
@@ -122,7 +155,7 @@ std::uint64_t append_backup_increment(const Backup& increment, const std::filesy
   return text.size();
 }
 
-Backup load_backup_file(const std::filesystem::path& path) try {
+Backup load_backup_file(const std::filesystem::path& path, const Backup& known) try {
   constexpr std::string_view kDamageReason = "is truncated or damaged; use another backup";
   std::ifstream file(path);
   if (!file) reactor::throw_system_error("read", path.native());
@@ -134,11 +167,12 @@ Backup load_backup_file(const std::filesystem::path& path) try {
                                   "use the release of Keel that wrote it",
                                   version.dump(), kBackupVersion));
   }
-  std::optional<Backup> backup = read_backup(header, file);
+  std::optional<Backup> backup = read_backup(header, file, known);
   if (!backup) reject_file(path, kDamageReason);
+  std::erase_if(backup->records, [](const auto& record) { return record.second.empty(); });
   while (std::getline(file, line)) {
     const auto increment =
-        read_backup(Json::parse(line, nullptr, /*allow_exceptions=*/false), file);
+        read_backup(Json::parse(line, nullptr, /*allow_exceptions=*/false), file, known);
     if (!increment && file.peek() != EOF) reject_file(path, kDamageReason);
     if (increment) backup->apply_increment(*increment);
   }

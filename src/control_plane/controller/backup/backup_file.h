@@ -30,7 +30,8 @@ struct Backup {
 // Both are durable when they return, and return the number of bytes written.
 std::uint64_t save_backup_file(const Backup& backup, const std::filesystem::path& path);
 std::uint64_t append_backup_increment(const Backup& increment, const std::filesystem::path& path);
-// Applies the increments, except an incomplete last one, which a crash can leave.
-Backup load_backup_file(const std::filesystem::path& path);
+// Applies the increments, except an incomplete last one, which a crash can leave. Omits the
+// records that `known` has with the same value.
+Backup load_backup_file(const std::filesystem::path& path, const Backup& known = {});
 
 }  // namespace keel::controller

@@ -38,7 +38,8 @@ std::set<VolumeId> list_volume_ids(const Backup& backup) {
 }
 
 bool has_all_volumes_of_file(const Backup& backup, const fs::path& path) try {
-  return std::ranges::includes(list_volume_ids(backup), list_volume_ids(load_backup_file(path)));
+  const std::set<VolumeId> changed_ids = list_volume_ids(load_backup_file(path, backup));
+  return changed_ids.empty() || std::ranges::includes(list_volume_ids(backup), changed_ids);
 } catch (const Error&) {
   return false;
 }

@@ -30,19 +30,24 @@ KEEL_JSON_FIELDS(controller::Effects, previous_revision, revision, volumes, revo
                  preceding_revision, controller_names);
 KEEL_JSON_FIELDS(controller::EncodedRecord, key, value);
 KEEL_JSON_FIELDS(controller::EffectLine, time, effects, records, database_id);
+template <>
+inline constexpr bool kHasLongList<controller::Effects> = true;
+template <>
+inline constexpr bool kHasLongList<controller::EffectLine> = true;
 
 }  // namespace keel::api
 
 namespace keel::controller {
 
-std::string encode_effects(const Effects& effects, absl::Time time) {
-  EffectLine line{absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", time, absl::UTCTimeZone()), effects};
+std::string encode_effects(Effects effects, absl::Time time) {
+  EffectLine line{absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", time, absl::UTCTimeZone())};
   if (!effects.database_id.empty()) line.database_id = effects.database_id;
   for (const VolumeEffect& effect : effects.volumes) {
     if (!effect.record) continue;
     line.records.push_back({get_record_key(*effect.record),
                             absl::Base64Escape(encode_record(*effect.record).value())});
   }
+  line.effects = std::move(effects);
   return api::encode_json(line);
 }
 

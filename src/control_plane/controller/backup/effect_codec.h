@@ -10,7 +10,7 @@ namespace keel::controller {
 inline constexpr char kEffectsKey[] = "effects";
 
 // Returns a line of JSON, without its newline.
-std::string encode_effects(const Effects& effects, absl::Time time);
+std::string encode_effects(Effects effects, absl::Time time);
 // Throws Error if the line is damaged.
 Effects decode_effects(std::string_view line);
 

@@ -119,14 +119,15 @@ void EffectLog::write_queue() {
   lock.lock();
   if (is_new_file && std::ranges::none_of(queue_, &Effects::is_checkpoint, &Entry::effects))
     enqueue_effects(tracker_.make_checkpoint());
-  const std::vector<Entry> entries = queue_;
+  std::vector<Entry> entries = queue_;
   lock.unlock();
 
   std::string text = std::exchange(may_end_in_partial_line_, true) && !is_new_file ? "\n" : "";
-  for (const Entry& entry : entries) {
+  for (Entry& entry : entries) {
+    const bool is_checkpoint = entry.effects.is_checkpoint();
     const std::string line = encode_effects(
-        entry.effects, absl::Now() - absl::FromChrono(BootClock::now() - entry.time));
-    if (entry.effects.is_checkpoint()) checkpoint_bytes_ = line.size();
+        std::move(entry.effects), absl::Now() - absl::FromChrono(BootClock::now() - entry.time));
+    if (is_checkpoint) checkpoint_bytes_ = line.size();
     absl::StrAppend(&text, line, "\n");
   }
   is_new_file ? config::write_private_file(path_, text) : config::append_to_file(path_, text);

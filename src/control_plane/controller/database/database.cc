@@ -28,6 +28,7 @@ constexpr Duration kAdmissionClaimTimeout = 300ms;
 constexpr Duration kReconnectDelay = 50ms;
 // Decoded revisions that wait for the lock. Each has at most one batch.
 constexpr std::size_t kQueuedRevisionCountMax = 64;
+constexpr std::size_t kQueuedRecordCountMax = 1000;
 // A batch stays below etcd's limits of 128 operations and 1.5 MiB.
 constexpr std::size_t kBatchWriteCountMax = 126;
 constexpr std::size_t kBatchBytesMax = std::size_t{1} << 20;
@@ -390,6 +391,12 @@ void Database::load_snapshot() {
   etcd_.set_base_revision(restore.base_revision);
   Backup backup;
   EffectTracker effects;
+  // A fleet's records take as long to index as to decode, so another thread does that.
+  std::optional<BatchQueue<Write>> queue;
+  queue.emplace(kQueuedRecordCountMax, [&](const std::vector<Write>& writes) {
+    for (const Write& write : writes)
+      state.load_record(write.key, write.expected_revision, write.record);
+  });
   const Revision revision = etcd_.read_prefix(config_.etcd_prefix, [&](const EtcdEntry& entry) {
     if (entry.key == head_key_) head_version_ = entry.version;
     const std::string record_key = entry.key.substr(config_.etcd_prefix.size());
@@ -397,11 +404,12 @@ void Database::load_snapshot() {
       effects.set_controller(record_key.substr(kControllerKeyPrefix.size()), /*exists=*/true);
       return controllers.apply_heartbeat(record_key, entry.value, entry.revision, BootClock::now());
     }
-    const Record record = decode_record(record_key, entry.value);
-    state.load_record(record_key, entry.revision, record);
+    Record record = decode_record(record_key, entry.value);
     effects.load_record(record_key, entry.revision, record);
+    queue->push_item({record_key, entry.revision, std::move(record)});
     if (entry.key != head_key_) backup.records[record_key] = entry.value.value();
   });
+  queue.reset();
   // Such a database has no backup yet, which its later log lines would no longer match.
   if (effects.get_database_id().empty() && state.get_nodes().empty() &&
       !state.has_volume_history()) {

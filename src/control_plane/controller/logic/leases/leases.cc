@@ -144,7 +144,7 @@ void keep_replaced_member(const Member& replaced, std::uint32_t slot, StripeReco
 
 // Raises the version even if there is nothing to swap in, because that is the holder's answer.
 void apply_swap(const Context& context, StripeRecord& stripe) {
-  const std::optional<Candidate> candidate = std::exchange(stripe.candidate, std::nullopt);
+  const std::optional<Candidate> candidate = stripe.candidate.take_value();
   const bool is_intact = candidate && !candidate->member.is_lost &&
                          context.state.get_store(candidate->member.store_id).is_current;
   if (const std::optional<SlotSet> slots = std::exchange(stripe.leaving_slots, std::nullopt)) {

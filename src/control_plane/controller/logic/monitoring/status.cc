@@ -12,6 +12,7 @@
 #include "control_plane/controller/logic/repair/maintenance.h"
 #include "control_plane/controller/logic/repair/recovery_progress.h"
 #include "control_plane/controller/logic/restore/restore.h"
+#include "control_plane/controller/logic/state/store_filter.h"
 #include "control_plane/controller/logic/volumes/snapshots.h"
 #include "keel/status.h"
 
@@ -26,17 +27,23 @@ constexpr std::size_t kProblemCountMax = 20;
 constexpr std::string_view kCorruptionNote =
     ": a member has corrupt blocks, and reads of them wait while the other copy is unreachable";
 
+// With `has_intact_stores`, all its stores are known to be up and without corrupt members.
 Health get_stripe_health(const Context& context, const VolumeRecord& volume,
-                         const StripeRecord& stripe) {
-  const std::uint32_t live_count = context.list_live_slots(stripe).size();
+                         const StripeRecord& stripe, bool has_intact_stores = false) {
+  const std::uint32_t live_count =
+      (has_intact_stores ? stripe.filter_slots(std::not_fn(&Member::is_lost))
+                         : context.list_live_slots(stripe))
+          .size();
   if (live_count < stripe.get_layout().get_copy_count() || !stripe.is_available)
     return Health::kUnavailable;
   if (live_count < stripe.members.size() || !stripe.is_clean || stripe.is_repairing() ||
-      needs_inspection(context.state, stripe)) {
+      (!has_intact_stores && needs_inspection(context.state, stripe))) {
     return Health::kDegraded;
   }
-  return context.state.list_unconfirmed_slots(volume, stripe).empty() ? Health::kClean
-                                                                      : Health::kUnconfirmed;
+  return context.state.get_unconfirmed_volume_ids().contains(volume.volume_id) &&
+                 !context.state.list_unconfirmed_slots(volume, stripe).empty()
+             ? Health::kUnconfirmed
+             : Health::kClean;
 }
 
 api::StripeInfo describe_stripe(const Context& context, const VolumeRecord& volume,
@@ -177,15 +184,24 @@ void count_stripes(const Context& context, ClusterStatus& status) {
       });
   const std::set<VolumeId>& unconfirmed_ids = context.state.get_unconfirmed_volume_ids();
   volume_ids.insert(unconfirmed_ids.begin(), unconfirmed_ids.end());
+  const StoreFilter faulty_stores{context.state, [&](const StoreEntry& store) {
+                                    const api::StoreHeartbeat& heartbeat = store.record.heartbeat;
+                                    return !context.is_up(store) ||
+                                           heartbeat.first_omitted_member_id ||
+                                           !heartbeat.statistics.corrupt_member_ids.empty();
+                                  }};
   for (const VolumeId volume_id : volume_ids) {
     const VolumeRecord& volume = *context.state.find_volume(volume_id);
     Health worst_health = Health::kClean;
     std::string note;
     for (const StripeRecord& stripe : volume.stripes) {
-      const Health health = get_stripe_health(context, volume, stripe);
-      if (note.empty() && needs_inspection(context.state, stripe)) note = kCorruptionNote;
-      if (const auto wait = describe_space_wait(context, stripe)) note = ": " + *wait;
-      if (const auto wait = describe_takeover_wait(context, stripe)) note = ": " + *wait;
+      const Health health =
+          get_stripe_health(context, volume, stripe, !faulty_stores.has_member(stripe));
+      if (status.problems.size() < kProblemCountMax) {
+        if (note.empty() && needs_inspection(context.state, stripe)) note = kCorruptionNote;
+        if (const auto wait = describe_space_wait(context, stripe)) note = ": " + *wait;
+        if (const auto wait = describe_takeover_wait(context, stripe)) note = ": " + *wait;
+      }
       worst_health = std::max(worst_health, health);
       status.unconfirmed_stripe_count += health == Health::kUnconfirmed;
       status.degraded_stripe_count += health == Health::kDegraded;

@@ -19,6 +19,8 @@ namespace {
 // of them before it gives up. See journal/controller-scale.md.
 constexpr std::size_t kSmallClusterStoreCount = 128;
 constexpr std::size_t kSampleStoreCount = 8;
+// The sample grows to this size while its best store would repeat a pair of replicas.
+constexpr std::size_t kExtendedSampleStoreCount = 24;
 
 struct Resource {
   std::uint64_t booked = 0;
@@ -39,33 +41,24 @@ double get_weighted_utilization(std::initializer_list<Resource> resources) {
   return weight_sum > 0 ? utilization_sum / weight_sum : 0;
 }
 
-std::uint64_t count_partners(const StoreEntry& store, std::span<const StoreId> store_ids) {
-  std::uint64_t stripe_count = 0;
-  for (const StoreId store_id : store_ids) {
-    if (const auto entry = store.partner_counts.find(store_id); entry != store.partner_counts.end())
-      stripe_count += entry->second;
-  }
-  return stripe_count;
-}
-
-// Appends the current and former stores of the node that has `store`.
-void append_node_stores(const ClusterState& state, const StoreEntry& store,
-                        std::vector<StoreId>& store_ids) {
-  const NodeEntry* const node = state.find_node(store.node_name);
-  if (node == nullptr) return;
-  for (const auto* records : {&node->record.stores, &node->record.former_stores})
-    for (const StoreRecord& record : *records) store_ids.push_back(record.heartbeat.store_id);
+template <typename Map>
+std::uint64_t get_count(const Map& counts, const typename Map::key_type& key) {
+  const auto entry = counts.find(key);
+  return entry == counts.end() ? 0 : entry->second;
 }
 
 // Returns `store`, and the other stores of its node that must be rebuilt too.
 std::vector<StoreId> list_lost_stores(const Context& context, const StoreEntry& store) {
-  std::vector<StoreId> store_ids;
-  append_node_stores(context.state, store, store_ids);
-  std::erase_if(store_ids, [&](StoreId store_id) {
-    return store_id == store.get_id() ||
-           get_urgency(context, context.state.get_store(store_id)) != Urgency::kLoss;
-  });
-  store_ids.push_back(store.get_id());
+  std::vector<StoreId> store_ids{store.get_id()};
+  const NodeEntry* const node = context.state.find_node(store.node_name);
+  if (node == nullptr) return store_ids;
+  for (const auto* records : {&node->record.stores, &node->record.former_stores}) {
+    for (const StoreRecord& record : *records) {
+      const StoreEntry& other = context.state.get_store(record.heartbeat.store_id);
+      if (&other != &store && get_urgency(context, other) == Urgency::kLoss)
+        store_ids.push_back(other.get_id());
+    }
+  }
   return store_ids;
 }
 
@@ -118,49 +111,71 @@ void require_known_capacity(const Context& context) {
 
 }  // namespace
 
+std::uint64_t Placer::Target::count_partners(const StoreEntry& other) const {
+  return store->partner_counts.get_count(other.get_id()) +
+         std::ranges::count(added_partners, &other);
+}
+
+std::uint64_t Placer::Target::count_node_partners(const StoreEntry& other) const {
+  return store->partner_counts.get_count(other.node_hash) +
+         std::ranges::count(added_partners, other.node_hash, &StoreEntry::node_hash);
+}
+
 // The constraints and preferences for one member.
 struct Placer::Search {
-  template <typename T>
-  using MemberList =
-      boost::container::static_vector<T, std::size_t{kStripeCountMax} * (kCopyCountMax + 1)>;
-
   Demand demand;
   Host* host = nullptr;
   DomainList excluded_domains;
-  // The stores of the volume's other members with the same role.
-  MemberList<const StoreEntry*> member_stores;
-  MemberList<DomainId> member_domains;
+  Spread spread;  // Of the volume's other members with the same role.
   // A store with up to this many of those may be chosen to avoid a repeated pair of replicas. A
   // volume with many stripes needs no even spread for its throughput.
-  std::ptrdiff_t member_count_max = 0;
-  // In a large cluster, for a replica: the stores of the nodes that have the stripe's other
-  // replicas, and the stores that the volume's other stripes pair with those nodes.
-  std::vector<StoreId> partner_node_store_ids;
-  MemberList<StoreId> paired_store_ids;
+  std::uint64_t member_count_max = 0;
+  // In a large cluster, for a replica: the stores of the stripe's other replicas.
+  boost::container::static_vector<Target*, kCopyCountMax> partners;
   // In a large cluster, for the rebuild of a lost replica: the stores that were lost with it.
   std::vector<StoreId> lost_store_ids;
 
-  // Returns how many copies the store would send one after the other if that node were lost.
-  std::uint64_t count_shared_stripes(const StoreEntry& store) const {
-    return std::max<std::uint64_t>(count_partners(store, partner_node_store_ids),
-                                   std::ranges::count(paired_store_ids, store.get_id()));
+  // Returns how many other copies would share a source with this stripe's after the loss of one
+  // store, and how many beyond the first after the loss of a node. Most nodes share one anyway.
+  std::uint64_t count_shared_stripes(const Target& target) const {
+    std::uint64_t count = 0;
+    for (const Target* partner : partners) {
+      const std::uint64_t node_count =
+          std::max({std::uint64_t{1}, partner->count_node_partners(*target.store),
+                    target.count_node_partners(*partner->store)});
+      count = std::max(count, partner->count_partners(*target.store) + node_count - 1);
+    }
+    return count;
   }
   // Returns the copies that share the store's recovery budget, including those that it has yet to
   // send.
   std::uint64_t count_copies(const Target& target) const {
     if (lost_store_ids.empty()) return 0;
+    std::uint64_t source_count = 0;
+    for (const StoreId store_id : lost_store_ids)
+      source_count += target.store->partner_counts.get_count(store_id);
     return target.incoming_rebuild_count +
-           std::max<std::uint64_t>(target.outgoing_rebuild_count,
-                                   count_partners(*target.store, lost_store_ids));
+           std::max<std::uint64_t>(target.outgoing_rebuild_count, source_count);
   }
 
   bool excludes(const StoreEntry& store) const {
     return std::count(excluded_domains.begin(), excluded_domains.end(), store.domain_id) > 0;
   }
 
-  // Lower is better: avoid a failed or slow device and a queue of copies, spread the volume and the
-  // sources of a later rebuild, then balance the load, then the member counts.
-  auto get_rank(const Target& target, const Policy& policy) const {
+  // Lower is better: avoid a failed or slow device and a queue of copies, then spread the volume
+  // and the sources of a later rebuild.
+  auto get_spread_rank(const Target& target) const {
+    const std::uint64_t member_count = get_count(spread.store_counts, target.store);
+    return std::tuple{target.store->failure_count > 0,
+                      target.store->record.heartbeat.has_slow_device,
+                      count_copies(target),
+                      member_count > member_count_max,
+                      count_shared_stripes(target),
+                      member_count,
+                      get_count(spread.domain_counts, target.store->domain_id)};
+  }
+  // Among equals, balance the load, and then the member counts.
+  std::pair<double, std::uint64_t> get_load_rank(const Target& target, const Policy& policy) const {
     const Booking& booking = target.get_booking();
     const api::StoreHeartbeat& capacity = target.store->record.heartbeat;
     const std::uint64_t iops =
@@ -171,17 +186,10 @@ struct Placer::Search {
         {{iops, demand.base_iops, static_cast<double>(capacity.capacity_iops)},
          {bytes, demand.is_witness ? demand.failover_bytes : demand.bytes,
           capacity.capacity_bytes * policy.space_overcommit}});
-    const auto member_count = std::ranges::count(member_stores, target.store);
-    return std::tuple{
-        target.store->failure_count > 0,
-        capacity.has_slow_device,
-        count_copies(target),
-        member_count > member_count_max,
-        count_shared_stripes(*target.store),
-        member_count,
-        std::ranges::count(member_domains, target.store->domain_id),
-        cost,
-        demand.is_witness ? booking.get_witness_count() : booking.get_replica_bytes()};
+    return {cost, demand.is_witness ? booking.get_witness_count() : booking.get_replica_bytes()};
+  }
+  auto get_rank(const Target& target, const Policy& policy) const {
+    return std::pair{get_spread_rank(target), get_load_rank(target, policy)};
   }
 };
 
@@ -191,9 +199,12 @@ Placer::Placer(const Context& context)
       undrawn_store_ids_(context.state.get_store_ids()) {}
 
 void Placer::place_volume(VolumeRecord& volume) {
+  Spread replicas;
+  Spread witnesses;
   for (StripeRecord& stripe : volume.stripes) {
     for (const std::uint32_t slot : stripe.get_layout().get_members())
-      place_member(volume, stripe, slot);
+      place_member(volume, stripe, slot,
+                   stripe.get_layout().is_witness(slot) ? witnesses : replicas);
     book_stripes(volume, {&stripe, 1}, &Booking::add_demand);
   }
   require_reclaimed_space(volume);
@@ -210,14 +221,18 @@ void Placer::relocate_volume(VolumeRecord& volume) {
   place_volume(volume);
 }
 
-void Placer::place_member(VolumeRecord& volume, StripeRecord& stripe, std::uint32_t slot) {
-  const Search search = start_search(volume, stripe, slot);
+void Placer::place_member(VolumeRecord& volume, StripeRecord& stripe, std::uint32_t slot,
+                          Spread& spread) {
+  Search search = start_stripe_search(volume, stripe, slot);
+  search.spread = std::move(spread);
   Target* target = find_target(search, [&](const Target& option) {
     return has_free_iops(option, search.demand) && has_free_bytes(option, search.demand, 0) &&
            !find_exceeded_replica(volume, stripe, slot, *option.store);
   });
   if (target == nullptr) refuse_member(volume, stripe, slot, search);
-  add_host_member(search, *target);
+  add_choice(search, *target);
+  spread = std::move(search.spread);
+  spread.add_member(*target->store);
   stripe.members[slot] = {context_.generate_id<MemberId>(), target->store->get_id()};
 }
 
@@ -445,7 +460,7 @@ const StoreEntry* Placer::plan_move(VolumeRecord& volume, std::size_t stripe_ind
   if (target == nullptr) target = find_target(search, is_admitted);
   if (target == nullptr) return nullptr;
   add_family_store(family_key, *target);
-  add_host_member(search, *target);
+  add_choice(search, *target);
 
   // The other members' demands name this member's domain.
   const auto book_final_members = [&](void (Booking::*change)(const Demand&)) {
@@ -563,7 +578,7 @@ std::optional<StoreId> Placer::place_replacement(const VolumeRecord& volume,
     return std::nullopt;
   }
   add_family_store(family_key, *target);
-  add_host_member(search, *target);
+  add_choice(search, *target);
   if (!is_booked(*target)) target->change_booking().add_demand(search.demand);
   visit_added_failovers(volume, stripe, slot, *target->store,
                         [](Target& other, const Demand& demand) {
@@ -648,48 +663,31 @@ bool Placer::is_failover_admitted(const VolumeRecord& volume, const StripeRecord
 
 Placer::Search Placer::start_search(const VolumeRecord& volume, const StripeRecord& stripe,
                                     std::uint32_t slot) {
-  const ClusterState& state = context_.state;
-  Search search{.demand = state.get_member_demand(volume, stripe, slot),
-                .host = load_host(volume),
-                .member_count_max = std::ssize(volume.stripes) / 8};
-  for (const std::uint32_t other_slot : stripe.get_layout().get_members()) {
-    const Member& other = stripe.members[other_slot];
-    if (other_slot == slot || other.store_id == StoreId{}) continue;
-    search.excluded_domains.emplace_back(state.get_store(other.store_id).domain_id);
-  }
+  Search search = start_stripe_search(volume, stripe, slot);
   for (const StripeRecord& other_stripe : volume.stripes) {
     visit_members(other_stripe, [&](const Member& member, std::uint32_t other_slot) {
-      const bool has_same_role =
-          other_stripe.get_layout().is_witness(other_slot) == search.demand.is_witness;
-      if (!has_same_role || member.store_id == StoreId{}) return;
-      const StoreEntry* store = state.find_store(member.get_final_store_id());
-      if (store == nullptr || !store->is_current) return;
-      search.member_stores.push_back(store);
-      search.member_domains.push_back(store->domain_id);
+      if (other_stripe.get_layout().is_witness(other_slot) != search.demand.is_witness) return;
+      const StoreEntry* store = context_.state.find_store(member.get_final_store_id());
+      if (store != nullptr && store->is_current) search.spread.add_member(*store);
     });
   }
-  if (!search.demand.is_witness && is_large_cluster(state))
-    add_partners(volume, stripe, slot, search);
   return search;
 }
 
-// The state lacks the stripes of a new volume.
-void Placer::add_partners(const VolumeRecord& volume, const StripeRecord& stripe,
-                          std::uint32_t slot, Search& search) const {
-  for (const std::uint32_t other_slot : stripe.get_layout().get_replicas().without(slot)) {
-    if (const StoreEntry* store = context_.state.find_store(stripe.members[other_slot].store_id))
-      append_node_stores(context_.state, *store, search.partner_node_store_ids);
+Placer::Search Placer::start_stripe_search(const VolumeRecord& volume, const StripeRecord& stripe,
+                                           std::uint32_t slot) {
+  Search search{.demand = context_.state.get_member_demand(volume, stripe, slot),
+                .host = load_host(volume),
+                .member_count_max = volume.stripes.size() / 8};
+  const bool has_partners = !search.demand.is_witness && is_large_cluster(context_.state);
+  for (const std::uint32_t other_slot : stripe.get_layout().get_members().without(slot)) {
+    if (stripe.members[other_slot].store_id == StoreId{}) continue;
+    Target& other = get_target(stripe.members[other_slot].store_id);
+    search.excluded_domains.emplace_back(other.store->domain_id);
+    if (has_partners && stripe.get_layout().is_replica(other_slot))
+      search.partners.push_back(&other);
   }
-  for (const StripeRecord& other_stripe : volume.stripes) {
-    const SlotSet replica_slots = other_stripe.get_layout().get_replicas();
-    const SlotSet partner_slots =
-        replica_slots & other_stripe.filter_slots([&](const Member& member) {
-          return std::ranges::count(search.partner_node_store_ids, member.store_id) > 0;
-        });
-    if (partner_slots.empty()) continue;
-    for (const std::uint32_t paired_slot : replica_slots - partner_slots)
-      search.paired_store_ids.push_back(other_stripe.members[paired_slot].store_id);
-  }
+  return search;
 }
 
 Placer::Target* Placer::find_target(const Search& search,
@@ -719,15 +717,17 @@ Placer::Target* Placer::compare_targets(const Search& search, std::size_t target
   std::size_t tie_count = 0;
   decltype(search.get_rank(*best, context_.policy)) best_rank;
   const std::size_t store_count = context_.state.get_store_ids().size();
-  const std::size_t sample_count =
+  std::size_t sample_count =
       store_count <= kSmallClusterStoreCount ? store_count : kSampleStoreCount;
   for (std::size_t count = 0; compared_count < sample_count && count < target_count; ++count) {
     Target* target = get_next_target();
     if (target == nullptr) break;
     if (search.excludes(*target->store)) continue;
-    const auto rank = search.get_rank(*target, context_.policy);
-    // Admission costs several cache misses, so the check is skipped for a store that cannot be the
-    // best.
+    // The load and admission cost several cache misses each, so they are skipped for a store that
+    // cannot be the best.
+    decltype(best_rank) rank{search.get_spread_rank(*target), {}};
+    if (best == nullptr || rank.first <= best_rank.first)
+      rank.second = search.get_load_rank(*target, context_.policy);
     if ((best == nullptr || rank <= best_rank) && !is_eligible(*target)) continue;
     ++compared_count;
     if (best == nullptr || rank < best_rank) tie_count = 0;
@@ -736,6 +736,9 @@ Placer::Target* Placer::compare_targets(const Search& search, std::size_t target
       best = target;
       best_rank = rank;
     }
+    if (compared_count == sample_count && sample_count < kExtendedSampleStoreCount &&
+        search.count_shared_stripes(*best) > 0)
+      sample_count += kSampleStoreCount;
   }
   return best;
 }
@@ -780,7 +783,11 @@ Placer::Host* Placer::load_host(const VolumeRecord& volume) {
   return &host;
 }
 
-void Placer::add_host_member(const Search& search, Target& target) {
+void Placer::add_choice(const Search& search, Target& target) {
+  for (Target* partner : search.partners) {
+    target.added_partners.push_back(partner->store);
+    partner->added_partners.push_back(target.store);
+  }
   if (search.host == nullptr) return;
   HostStores& stores = search.host->stores;
   if (!stores.member_counts.contains(target.store->get_id()))

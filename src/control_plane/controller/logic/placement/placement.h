@@ -104,7 +104,11 @@ class Placer {
     std::optional<Booking> changed_booking;
     std::uint32_t incoming_rebuild_count = 0;
     std::uint32_t outgoing_rebuild_count = 0;
+    std::vector<const StoreEntry*> added_partners{};  // One for each stripe.
 
+    // Return how many copies the store would send if `other`, or its whole node, were lost.
+    std::uint64_t count_partners(const StoreEntry& other) const;
+    std::uint64_t count_node_partners(const StoreEntry& other) const;
     const Booking& get_booking() const {
       return changed_booking ? *changed_booking : store->booking;
     }
@@ -118,9 +122,20 @@ class Placer {
     std::vector<Target*> active_targets;
     std::size_t next_index = 0;
   };
+  // Where one volume's members with one role are.
+  struct Spread {
+    absl::flat_hash_map<const StoreEntry*, std::uint32_t> store_counts;
+    absl::flat_hash_map<DomainId, std::uint32_t> domain_counts;
+
+    void add_member(const StoreEntry& store) {
+      ++store_counts[&store];
+      ++domain_counts[store.domain_id];
+    }
+  };
   struct Search;
 
-  void place_member(VolumeRecord& volume, StripeRecord& stripe, std::uint32_t slot);
+  // Adds the member to `spread`.
+  void place_member(VolumeRecord& volume, StripeRecord& stripe, std::uint32_t slot, Spread& spread);
   // Returns an earlier replica of a new stripe whose store lacks the IOPS for a failover if the
   // member in `slot` goes to `store`.
   std::optional<std::uint32_t> find_exceeded_replica(const VolumeRecord& volume,
@@ -134,8 +149,11 @@ class Placer {
   std::optional<StripeRecord> book_third_copy(const VolumeRecord& volume, std::size_t stripe_index,
                                               absl::FunctionRef<bool(const Target&)> is_ready);
   Search start_search(const VolumeRecord& volume, const StripeRecord& stripe, std::uint32_t slot);
-  void add_partners(const VolumeRecord& volume, const StripeRecord& stripe, std::uint32_t slot,
-                    Search& search) const;
+  // The same without the volume's other members.
+  Search start_stripe_search(const VolumeRecord& volume, const StripeRecord& stripe,
+                             std::uint32_t slot);
+  // Records that `target` gets the member of `search`.
+  void add_choice(const Search& search, Target& target);
   // Returns the best target that `is_eligible` accepts, outside the excluded failure domains.
   Target* find_target(const Search& search, absl::FunctionRef<bool(const Target&)> is_eligible);
   // The same among the host's stores. Returns null if the host is to get a further store.
@@ -152,7 +170,6 @@ class Placer {
   void add_family_store(const FamilyKey& key, const Target& target);
   // Returns null if the volume has no host.
   Host* load_host(const VolumeRecord& volume);
-  static void add_host_member(const Search& search, Target& target);
   bool is_active(const StoreEntry& store) const;
   // Returns the next active store in a random, cyclic order, or null if there is none.
   Target* draw_target();

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "control_plane/controller/logic/repair/maintenance.h"
+#include "control_plane/controller/logic/state/store_filter.h"
 #include "control_plane/controller/logic/volumes/clones.h"
 
 namespace keel::controller {
@@ -50,9 +51,10 @@ std::vector<SampledMember> sample_low_demand_members(const Context& context,
   auto entry = store.members.lower_bound(context.generate_id<MemberId>());
   for (std::size_t count = std::min(store.members.size(), kSampleMemberCount); count > 0; --count) {
     if (entry == store.members.end()) entry = store.members.begin();
-    const MemberRecord& member = (entry++)->second;
+    const MemberId member_id = entry->first;
+    const MemberEntry& member = (entry++)->second;
     const auto is_busy = [&](const MemberDemand& busy) {
-      return busy.member_id == member.member_id && busy.demand_iops > heartbeat.capacity_iops / 20;
+      return busy.member_id == member_id && busy.demand_iops > heartbeat.capacity_iops / 20;
     };
     if (absl::c_any_of(heartbeat.demand.busiest_members, is_busy)) continue;
     const VolumeRecord& volume = *context.state.find_volume(member.volume_id);
@@ -60,8 +62,7 @@ std::vector<SampledMember> sample_low_demand_members(const Context& context,
         member.role == MemberRole::kWitness
             ? volume.stripes[member.stripe_index].get_layout().get_witnesses().front()
             : 0;
-    members.push_back({member.member_id,
-                       get_demand(volume, volume.stripes[member.stripe_index], slot),
+    members.push_back({member_id, get_demand(volume, volume.stripes[member.stripe_index], slot),
                        make_family_key(volume, member.stripe_index, slot)});
   }
   return members;
@@ -187,15 +188,15 @@ Transaction Rebalancer::plan_moves(const Context& context) {
 
 void Rebalancer::observe_copies(const Context& context) {
   // A holder may leave a slow member out, and leaves out one that is in maintenance.
-  const auto can_sync = [&](const Member& member) {
-    const StoreEntry& store = context.state.get_store(member.store_id);
-    return context.is_up(store) && !store.record.heartbeat.has_slow_device &&
-           !is_in_maintenance(store);
-  };
+  const StoreFilter excluded_stores{context.state, [&](const StoreEntry& store) {
+                                      return !context.is_up(store) ||
+                                             store.record.heartbeat.has_slow_device ||
+                                             is_in_maintenance(store);
+                                    }};
   for (const VolumeId volume_id : context.state.get_unsettled_volume_ids()) {
     for (const StripeRecord& stripe : context.state.find_volume(volume_id)->stripes) {
       const bool is_syncing =
-          stripe.is_repairing() || (!stripe.is_clean && absl::c_all_of(stripe.members, can_sync));
+          stripe.is_repairing() || (!stripe.is_clean && !excluded_stores.has_member(stripe));
       visit_members(stripe, [&](const Member& member, std::uint32_t) {
         if (is_syncing || member.destination) histories_[member.store_id].copy_time = context.now;
         if (member.destination) histories_[*member.destination].copy_time = context.now;

@@ -116,7 +116,7 @@ std::optional<StripeRecord> abandon_awaited_member(const Context& context,
     return std::nullopt;
   }
   StripeRecord changed = stripe;
-  add_abandoned_members(std::array{*std::exchange(changed.awaited_member, std::nullopt)}, changed);
+  add_abandoned_members(std::array{*changed.awaited_member.take_value()}, changed);
   changed.grant_revision = kCommitRevision;
   return changed;
 }

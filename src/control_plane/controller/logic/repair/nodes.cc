@@ -344,16 +344,17 @@ std::vector<StoreRecord> get_former_stores(const ClusterState& state, const Node
 MemberList build_member_list(const ClusterState& state, const StoreEntry& store,
                              Revision reconciled_revision, Revision revision) {
   MemberList list{.revision = revision};
-  const auto add_record = [&](const MemberRecord& record) {
-    list.records.emplace_back(record).known_revision = revision;
-    const VolumeRecord& volume = *state.find_volume(record.volume_id);
+  const auto add_record = [&](MemberId member_id, const MemberEntry& entry) {
+    list.records.emplace_back(state.build_member_record(member_id, entry)).known_revision =
+        revision;
+    const VolumeRecord& volume = *state.find_volume(entry.volume_id);
     if (volume.last_snapshot_id != SnapshotId{})
-      list.retentions.push_back({record.member_id, {volume.last_snapshot_id, volume.snapshot_ids}});
+      list.retentions.push_back({member_id, {volume.last_snapshot_id, volume.snapshot_ids}});
   };
   const auto changed_ids = store.member_log.list_changes(reconciled_revision);
   // A crash may have lost the deletions of the last list, but not its revision.
   if (!changed_ids || reconciled_revision < store.start_revision) {
-    for (const auto& [member_id, record] : store.members) add_record(record);
+    for (const auto& [member_id, entry] : store.members) add_record(member_id, entry);
     state.get_orphans().visit_store_members(
         store.get_id(), [&](const MemberRecord& record) { list.records.push_back(record); });
     return list;
@@ -362,7 +363,7 @@ MemberList build_member_list(const ClusterState& state, const StoreEntry& store,
   for (const MemberId member_id : *changed_ids) {
     const auto entry = store.members.find(member_id);
     entry == store.members.end() ? list.deleted_member_ids->push_back(member_id)
-                                 : add_record(entry->second);
+                                 : add_record(member_id, entry->second);
   }
   return list;
 }
@@ -415,7 +416,7 @@ bool is_redundant(const Context& context, const StoreEntry& former) {
            !api::may_be_corrupt(store.record.heartbeat, member.member_id);
   };
   return absl::c_all_of(former.members, [&](const auto& entry) {
-    const MemberRecord& member = entry.second;
+    const MemberEntry& member = entry.second;
     const StripeRecord& stripe = state.find_volume(member.volume_id)->stripes[member.stripe_index];
     return stripe.get_layout().is_majority(stripe.filter_slots(is_intact));
   });

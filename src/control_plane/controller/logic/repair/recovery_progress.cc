@@ -3,6 +3,7 @@
 #include "common/base/geometry.h"
 #include "control_plane/controller/logic/monitoring/status.h"
 #include "control_plane/controller/logic/repair/replacement.h"
+#include "control_plane/controller/logic/state/store_filter.h"
 
 namespace keel::controller {
 namespace {
@@ -34,15 +35,17 @@ std::uint64_t estimate_copy_bytes(const Context& context) {
   const auto is_replaced = [&](const StoreEntry& store) {
     return get_urgency(context, store) != Urgency::kNone;
   };
+  const StoreFilter replaced_stores{state, is_replaced};
   std::uint64_t copy_bytes = 0;
-  std::set<StoreId> witness_store_ids;
+  absl::flat_hash_set<StoreId> witness_store_ids;
   for (const VolumeId volume_id : find_affected_volumes(state, is_replaced)) {
     const VolumeRecord& volume = *state.find_volume(volume_id);
     for (const StripeRecord& stripe : volume.stripes) {
       if (volume.pending_copy_count == kCopyCountMax && stripe.get_layout() == kTwoCopies)
         copy_bytes += estimate_replica_bytes(context, volume, stripe, /*slot=*/0);
       for (const std::uint32_t slot : stripe.get_layout().get_replicas()) {
-        if (get_member_urgency(context, stripe.members[slot]) != Urgency::kNone) {
+        const Member& member = stripe.members[slot];
+        if (member.is_lost || member.destination || replaced_stores.contains(member.store_id)) {
           copy_bytes += estimate_replica_bytes(context, volume, stripe, slot);
         } else if (stripe.excluded_slots.contains(slot)) {
           const std::uint32_t witness_slot = stripe.get_layout().get_witnesses().front();

@@ -30,7 +30,7 @@ StripeRecord reinstate_removed_replica(const Context& context, StripeRecord stri
   if (!stripe.keeps_removed_replica() || !is_lost(context, stripe.members[0]) ||
       !is_lost(context, stripe.members[1]))
     return stripe;
-  stripe.members[0] = std::exchange(stripe.replaced_member, std::nullopt).value().member;
+  stripe.members[0] = stripe.replaced_member.take_value().value().member;
   stripe.members[kTwoCopies.get_witnesses().front()].is_lost = true;
   stripe.excluded_slots = {0};
   return stripe;

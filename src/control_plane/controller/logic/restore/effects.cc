@@ -84,6 +84,7 @@ std::optional<Effects> EffectTracker::make_checkpoint(Revision preceding_revisio
     checkpoint.base_revision = restore_.base_revision;
     checkpoint.preceding_revision = preceding_revision;
   }
+  checkpoint.volumes.reserve(volumes_.size());
   for (const auto& [key, effect] : volumes_) checkpoint.volumes.push_back(effect);
   for (const auto& [name, effect] : drains_) checkpoint.drains.push_back(effect);
   return checkpoint;

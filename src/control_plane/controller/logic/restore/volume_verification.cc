@@ -34,7 +34,8 @@ std::vector<OrphanRecord> list_uncreated_members(const ClusterState& state,
   std::vector<OrphanRecord> members;
   for (const Member& member : stripe.members) {
     const StoreEntry& store = state.get_store(member.store_id);
-    const MemberRecord& record = store.members.at(member.member_id);
+    const MemberRecord record =
+        state.build_member_record(member.member_id, store.members.at(member.member_id));
     if (store.record.is_inventoried &&
         store.record.heartbeat.reconciled_revision < stripe.grant_revision &&
         state.get_key_revision(OrphanTable::get_key(record)) == Revision{}) {
@@ -248,7 +249,7 @@ Orphans choose_members(const ClusterState& state, QuorumLayout layout, Orphans f
 
 // Either answer to the holder's request is safe, so it gets the one that leaves more members.
 void resolve_swap(const Orphans& found, StripeRecord& stripe) {
-  const std::optional<Candidate> candidate = std::exchange(stripe.candidate, std::nullopt);
+  const std::optional<Candidate> candidate = stripe.candidate.take_value();
   if (candidate && std::ranges::count(found, candidate->member.member_id, get_member_id) > 0)
     stripe.members[candidate->replaced_slot] = candidate->member;
 }

@@ -321,6 +321,15 @@ const StoreEntry* ClusterState::find_store(StoreId store_id) const {
   return entry == stores_.end() ? nullptr : &entry->second;
 }
 
+MemberRecord ClusterState::build_member_record(MemberId member_id, const MemberEntry& entry) const {
+  const VolumeRecord& volume = *find_volume(entry.volume_id);
+  return {.member_id = member_id,
+          .volume_id = entry.volume_id,
+          .stripe_index = entry.stripe_index,
+          .role = entry.role,
+          .origin = volume.get_origin(volume.stripes[entry.stripe_index])};
+}
+
 Demand ClusterState::get_member_demand(const VolumeRecord& volume, const StripeRecord& stripe,
                                        std::uint32_t slot) const {
   Demand demand = get_demand(volume, stripe, slot);
@@ -411,6 +420,8 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
   if (record.state != node.record.state) node.state_time = now;
   const bool is_heartbeat = is_restarted || record.heartbeat_number != node.record.heartbeat_number;
   if (is_heartbeat) node.heartbeat_time = now;
+  const DomainId domain_id{std::hash<std::string>{}(record.failure_domain)};
+  const auto node_hash = static_cast<NodeHash>(std::hash<std::string>{}(record.name));
   for (auto* stores : {&record.stores, &record.former_stores}) {
     for (StoreRecord& store_record : *stores) {
       resolve_revision(store_record.grant_revision, revision);
@@ -439,7 +450,7 @@ void ClusterState::apply_node(NodeRecord record, Revision revision, std::optiona
       store.booking.set_replica_cost_percent(store_record.heartbeat.replica_cost_percent);
       store.node_name = record.name;
       store.failure_domain = record.failure_domain;
-      set_domain(store, DomainId{std::hash<std::string>{}(record.failure_domain)});
+      set_location(store, domain_id, node_hash);
       store.node_state = store_record.is_draining && record.state == api::NodeState::kActive
                              ? api::NodeState::kDraining
                              : record.state;
@@ -713,16 +724,13 @@ void ClusterState::index_stripe(const VolumeRecord& volume, std::uint32_t stripe
   const StripeRecord& stripe = volume.stripes[stripe_index];
   const auto index_member = [&](const Member& member, std::uint32_t slot) {
     StoreEntry& store = get_or_create_store(member.store_id);
-    store.member_log.record_change(revision_, member.member_id);
+    // finish_snapshot clears the log.
+    if (revision_ != Revision{}) store.member_log.record_change(revision_, member.member_id);
     adjust_counter(store.reader_member_count, volume.is_reader, is_added);
     if (is_added) {
       const auto role =
           stripe.get_layout().is_witness(slot) ? MemberRole::kWitness : MemberRole::kReplica;
-      store.members[member.member_id] = {.member_id = member.member_id,
-                                         .volume_id = volume.volume_id,
-                                         .stripe_index = stripe_index,
-                                         .role = role,
-                                         .origin = volume.get_origin(stripe)};
+      store.members[member.member_id] = {volume.volume_id, stripe_index, role};
     } else {
       store.members.erase(member.member_id);
     }
@@ -732,13 +740,6 @@ void ClusterState::index_stripe(const VolumeRecord& volume, std::uint32_t stripe
   visit_members(stripe, index_member);
   if (const auto& replaced = stripe.replaced_member)
     index_member(replaced->member, replaced->replaced_slot);
-  const SlotSet replica_slots = volume.is_reader ? SlotSet{} : stripe.get_layout().get_replicas();
-  for (const std::uint32_t slot : replica_slots) {
-    for (const std::uint32_t other_slot : replica_slots.without(slot)) {
-      adjust_count(stores_[stripe.members[slot].store_id].partner_counts,
-                   stripe.members[other_slot].store_id, 1, is_added);
-    }
-  }
   book_stripe(volume, stripe_index, is_added);
   family_index_.index_stripe(volume, stripe_index, is_added);
   host_index_.index_stripe(volume, stripe_index, is_added);
@@ -756,6 +757,15 @@ void ClusterState::book_stripe(const VolumeRecord& volume, std::uint32_t stripe_
     Booking& booking = stores_[store_id].booking;
     is_added ? booking.add_demand(demand) : booking.remove_demand(demand);
   });
+  const SlotSet replica_slots = volume.is_reader ? SlotSet{} : stripe.get_layout().get_replicas();
+  for (const std::uint32_t slot : replica_slots) {
+    for (const std::uint32_t other_slot : replica_slots.without(slot)) {
+      const StoreId other_id = stripe.members[other_slot].store_id;
+      const NodeHash other_node_hash = stores_[other_id].node_hash;
+      StoreEntry& store = stores_[stripe.members[slot].store_id];
+      store.partner_counts.adjust_counts(other_id, other_node_hash, is_added);
+    }
+  }
   if (!volume.interim_allocation) return;
   for (const std::uint32_t slot : stripe.get_layout().get_members()) {
     const Member& member = stripe.members[slot];
@@ -769,14 +779,15 @@ void ClusterState::book_stripe(const VolumeRecord& volume, std::uint32_t stripe_
 
 // A member's demand names the domains of its stripe's replicas, and must be removed as it was
 // added. During a restore, a claim can name a store before its first heartbeat gives it a domain.
-void ClusterState::set_domain(StoreEntry& store, DomainId domain_id) {
-  if (store.domain_id == domain_id) return;
+void ClusterState::set_location(StoreEntry& store, DomainId domain_id, NodeHash node_hash) {
+  if (store.domain_id == domain_id && store.node_hash == node_hash) return;
   // A candidate may be on the store of the member that it replaces.
   std::set<std::pair<VolumeId, std::uint32_t>> stripes;
   for (const auto& [member_id, record] : store.members)
     stripes.emplace(record.volume_id, record.stripe_index);
   for (const auto& [volume_id, index] : stripes) book_stripe(*find_volume(volume_id), index, false);
   store.domain_id = domain_id;
+  store.node_hash = node_hash;
   for (const auto& [volume_id, index] : stripes) book_stripe(*find_volume(volume_id), index, true);
 }
 

@@ -16,36 +16,46 @@
 #include "control_plane/controller/logic/state/member_log.h"
 #include "control_plane/controller/logic/state/observation_gaps.h"
 #include "control_plane/controller/logic/state/orphan_table.h"
+#include "control_plane/controller/logic/state/partner_counts.h"
 #include "control_plane/controller/logic/state/records.h"
 #include "control_plane/controller/logic/state/released_space.h"
 
 namespace keel::controller {
 
+// The part of a MemberRecord that a store's index needs. A fleet has millions.
+struct MemberEntry {
+  VolumeId volume_id{};
+  std::uint32_t stripe_index = 0;
+  MemberRole role = MemberRole::kReplica;
+};
+
 // What ClusterState derives about one store from its node's record and from all volumes.
 struct StoreEntry {
+  // Scans of many volumes read these first fields, which share a cache line with the map's key.
+  bool is_current = false;  // The node's latest heartbeat lists the store.
+  // node_state is also kDraining for a draining store of an active node.
+  api::NodeState node_state = api::NodeState::kActive;
+  // How often the node's current process has stopped listing the store, since the snapshot.
+  std::uint32_t failure_count = 0;
+  // The local time and the revision of the last heartbeat that showed the store to work, if one was
+  // applied since the snapshot. A node repeats the last report of a hung store, which shows
+  // nothing.
+  std::optional<TimePoint> heartbeat_time;
+  Revision heartbeat_revision{};
+  DomainId domain_id{};
+  NodeHash node_hash{};
+
   StoreRecord record;
   std::string node_name;
   std::string failure_domain;
-  DomainId domain_id{};
-  // node_state is also kDraining for a draining store of an active node.
-  api::NodeState node_state = api::NodeState::kActive;
   std::uint32_t shard_index = 0;
-  bool is_current = false;  // The node's latest heartbeat lists the store.
-  // How often the node's current process has stopped listing the store, since the snapshot.
-  std::uint32_t failure_count = 0;
-
   Revision start_revision{};  // The node's.
-  // The revision and the local time of the last heartbeat that showed the store to work, if one was
-  // applied since the snapshot. A node repeats the last report of a hung store, which shows
-  // nothing.
-  Revision heartbeat_revision{};
-  std::optional<TimePoint> heartbeat_time;
-  // The node's heartbeats since then, and the time of the last of them.
+  // The node's heartbeats since heartbeat_time, and the time of the last of them.
   std::uint32_t repeated_report_count = 0;
   TimePoint repeated_report_time;
 
-  absl::btree_map<MemberId, MemberRecord> members;  // These records lack known_revision.
-  std::uint64_t reader_member_count = 0;            // Of `members`.
+  absl::btree_map<MemberId, MemberEntry> members;
+  std::uint64_t reader_member_count = 0;  // Of `members`.
   MemberLog member_log;
   std::set<VolumeId> queried_volume_ids;  // Its volumes with LeaseRecord::is_report_requested.
   Booking booking;
@@ -62,8 +72,7 @@ struct StoreEntry {
   // Replicas that are being copied to and from the store.
   std::uint32_t incoming_rebuild_count = 0;
   std::uint32_t outgoing_rebuild_count = 0;
-  // By other store: the stripes that have a replica on both.
-  absl::flat_hash_map<StoreId, std::uint64_t> partner_counts;
+  PartnerCounts partner_counts;
   std::uint64_t sync_bytes_per_second = 0;  // What it has pulled over its last few heartbeats.
   // The last heartbeats that showed a pull by the store, a pull from it, and its return.
   TimePoint pull_time = kImmediately;
@@ -239,6 +248,8 @@ class ClusterState {
   const std::vector<StoreId>& get_store_ids() const { return store_ids_; }
   const StoreEntry* find_store(StoreId store_id) const;
   const StoreEntry& get_store(StoreId store_id) const { return stores_.at(store_id); }
+  // The result lacks known_revision.
+  MemberRecord build_member_record(MemberId member_id, const MemberEntry& entry) const;
   // Returns get_demand for `slot`, with the final failure domains of the stripe's replicas.
   Demand get_member_demand(const VolumeRecord& volume, const StripeRecord& stripe,
                            std::uint32_t slot) const;
@@ -282,7 +293,7 @@ class ClusterState {
   void drop_deleted_snapshots(const VolumeRecord& previous, const VolumeRecord* next);
   void index_stripe(const VolumeRecord& volume, std::uint32_t stripe_index, bool is_added);
   void book_stripe(const VolumeRecord& volume, std::uint32_t stripe_index, bool is_added);
-  void set_domain(StoreEntry& store, DomainId domain_id);
+  void set_location(StoreEntry& store, DomainId domain_id, NodeHash node_hash);
   void index_queried_volume(const VolumeRecord& volume, bool is_added);
   void index_store_opening(const StoreEntry& store);
   StoreEntry& get_or_create_store(StoreId store_id);

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/circular_buffer.hpp>
 #include <optional>
 #include <set>
-#include <vector>
 
 #include "common/base/ids.h"
 
@@ -19,11 +19,8 @@ class MemberLog {
   }
 
   void record_change(Revision revision, MemberId member_id) {
-    if (changes_.size() == kChangeCountMax) {
-      start_revision_ = changes_.front().first;
-      changes_.erase(changes_.begin());
-    }
-    changes_.emplace_back(revision, member_id);
+    if (changes_.full()) start_revision_ = changes_.front().first;
+    changes_.push_back({revision, member_id});
   }
 
   // The members have not changed since this revision.
@@ -44,7 +41,7 @@ class MemberLog {
   static constexpr std::size_t kChangeCountMax = 128;
 
   Revision start_revision_{};
-  std::vector<std::pair<Revision, MemberId>> changes_;
+  boost::circular_buffer<std::pair<Revision, MemberId>> changes_{kChangeCountMax};
 };
 
 }  // namespace keel::controller

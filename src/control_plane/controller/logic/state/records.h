@@ -17,6 +17,7 @@
 #include "control_plane/api/recovery.h"
 #include "control_plane/api/volume.h"
 #include "control_plane/controller/logic/state/backup_records.h"
+#include "control_plane/controller/logic/state/boxed_optional.h"
 #include "control_plane/security/cluster_keys.h"
 #include "data_plane/wire/lease.h"
 
@@ -32,9 +33,9 @@ struct Member {
   MemberId member_id{};
   StoreId store_id{};
   bool is_lost = false;  // A holder reported it. A later holder could not tell, so it stays set.
+  bool is_given_up = false;  // See given_up_members.h.
   // The store that is to receive this member's replacement, and has booked its demand.
   std::optional<StoreId> destination;
-  bool is_given_up = false;  // See given_up_members.h.
 
   StoreId get_final_store_id() const { return destination.value_or(store_id); }
   bool operator==(const Member&) const = default;
@@ -60,9 +61,10 @@ struct Candidate {
 template <typename T>
 using SlotVector = absl::InlinedVector<T, kTwoCopies.get_member_count()>;
 
+// A controller of a large fleet has two million of these, which are most of its memory.
 struct StripeRecord {
   SlotVector<Member> members = SlotVector<Member>(kTwoCopies.get_member_count());
-  std::optional<Candidate> candidate;
+  BoxedOptional<Candidate> candidate;
   std::uint64_t membership_version = 1;
   Revision grant_revision = kCommitRevision;  // The last change of the lease or the membership.
   bool is_clean = true;
@@ -75,29 +77,30 @@ struct StripeRecord {
   // by the time it is swapped in.
   SnapshotId replicated_snapshot_id{};
   std::vector<wire::MemberProgress> member_progress;  // The progress that a holder last reported.
-  std::optional<Ancestors> ancestors;                 // Only the clone of a clone has ancestors.
+  BoxedOptional<Ancestors> ancestors;                 // Only the clone of a clone has ancestors.
   std::uint64_t allocated_bytes = 0;  // The size of the replica in get_metered_slot().
   // Whether member_progress covers the latest lease, which has stopped; unset before the first one.
   std::optional<bool> has_final_progress;
   bool is_progress_complete = false;  // It covers all leases before the latest.
+  // See wire::StripeReport for these three.
+  bool is_isolated = false;
+  bool needs_replica_renewal = false;
+  bool needs_witness = false;
+  // See wire::StripeGrant for these two. leaving_slots excludes a candidate.
+  std::optional<SlotSet> leaving_slots{};
+  bool may_have_two_copies = false;
   // See absent_members.h.
-  std::optional<wire::AbsentMember> awaited_member;
+  BoxedOptional<wire::AbsentMember> awaited_member;
   std::vector<wire::AbsentMember> abandoned_members;
   // The member that the last swap has replaced. A holder without the answer needs it to fail over,
   // so its store keeps it until the holder stops asking for the swap, or its lease ends. A
   // removed third replica has kCandidateSlot, and is kept until the stripe serves without it.
-  std::optional<Candidate> replaced_member{};
+  BoxedOptional<Candidate> replaced_member{};
   std::optional<MemberId> full_member_id{};  // See wire::StripeReport.
   // By slot: the stores' first_generation before the volume's first lease. See absent_members.h.
-  std::optional<SlotVector<std::uint64_t>> initial_generations{};
-  // See wire::StripeReport for both.
-  bool is_isolated = false;
-  bool needs_replica_renewal = false;
+  BoxedOptional<SlotVector<std::uint64_t>> initial_generations{};
   // By slot: the store's first_generation when a holder last confirmed the member, or zero.
   std::array<std::uint64_t, kMemberCountMax> confirmed_generations{};
-  std::optional<SlotSet> leaving_slots{};  // See wire::StripeGrant. It excludes a candidate.
-  bool needs_witness = false;              // See wire::StripeReport.
-  bool may_have_two_copies = false;        // See wire::StripeGrant.
 
   QuorumLayout get_layout() const {
     return members.size() == kThreeCopies.get_member_count() ? kThreeCopies : kTwoCopies;

@@ -23,7 +23,9 @@ namespace {
 
 // By default a stripe holds at most this much, which bounds a rebuild, and takes at most this much
 // of the caps, which is a small part of one shard.
-constexpr std::uint64_t kStripeBytes = std::uint64_t{64} << 30;
+// One store copies a lost replica, which takes 14 minutes at 25% of 60,000 IOPS. Smaller stripes
+// expose a volume to more pairs of failures. See journal/rebuild-spread.md.
+constexpr std::uint64_t kStripeBytes = std::uint64_t{48} << 30;
 constexpr std::uint64_t kStripeIops = 16'000;
 constexpr std::uint64_t kStripeBytesPerSecond = std::uint64_t{250} << 20;
 // Bounds the time for which a preview holds the state's lock.
