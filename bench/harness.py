@@ -77,7 +77,7 @@ def format_number(value: float) -> str:
 def summarize_rounds(label: str, name: str, values: Iterable[float], **bounds: float) -> Figure:
     """The figure is the median, and its name lists the value of each round."""
     values = list(values)
-    return Figure(label, f"{name}: {', '.join(map(harness.format_number, values))}",
+    return Figure(label, f"{name}: {', '.join(map(format_number, values))}",
                   statistics.median(values), **bounds)
 
 

@@ -249,7 +249,7 @@ def test_class_with_an_image_provisions_its_clones(plugin, tenant, shared_cluste
 
 def test_snapshot_of_a_backup_is_unlisted_and_deleted_with_its_volume(plugin, tenant):
     plugin.create_volume("source", MIB)
-    tenant.run_keel("snapshot", "create", "source", "backup-0123456789abcdef")
+    tenant.query_json("snapshot", "create", "source", "backup-0123456789abcdef")
     assert not plugin.call("ListSnapshots").entries
     plugin.call("DeleteVolume", volume_id="source")
     assert tenant.query_json("volume", "list") == []
