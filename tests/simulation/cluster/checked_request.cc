@@ -24,7 +24,7 @@ CheckedRequest::CheckedRequest(Context& context, TrackedVolume& volume, LeaseEpo
                 ? volume.history.start_write(lease_epoch, range, operation == Operation::kTrim)
                 : volume.history.start_read(lease_epoch, range);
   if (operation == Operation::kTrim)
-    volume.trims.push_back({.order = record_.order, .range = range});
+    volume.trims.push_back({record_.order, range, context.settled_writes.size()});
   context.trace("{} epoch {}: submit request {}: {} of registers {}..{}, from volume block {}",
                 volume.name, to_integer(lease_epoch), record_.order.request_number,
                 kOperationNames.at(to_integer(operation)), range.first, range.end - 1,

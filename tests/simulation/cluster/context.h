@@ -5,6 +5,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -78,7 +79,9 @@ class Context {
   // That of the HistoryChecker of every volume.
   std::shared_ptr<std::uint64_t> history_clock = std::make_shared<std::uint64_t>();
   std::vector<Extent> repaired_extents;  // Of all members.
-  std::optional<HostId> full_host;       // Its store refuses every write.
+  // Each data write that a member has settled, in the order of those events.
+  std::vector<std::tuple<VolumeId, std::uint32_t /*stripe_index*/, Extent>> settled_writes;
+  std::optional<HostId> full_host;  // Its store refuses every write.
   // Called from inside an iteration, so it may only schedule what destroys a process.
   std::function<void(Probe probe, HostId host)> on_probe;
 

@@ -10,17 +10,24 @@ namespace keel::simulation {
 constexpr std::uint32_t kBlockRegisterCount = RegisterLayout::kBlockRegisterCount;
 constexpr ContentId kGarbage{UINT64_MAX};  // No write has it.
 
-// A replica does not record a trim of blocks that are already zero. Returns whether
-// `version` may lack such a trim that covers `register_index` and does not precede `order_min`.
-static bool may_omit_trim(const TrackedVolume& volume, std::uint32_t register_index,
-                          const BlockCopy& version, RequestOrder order_min = {}) {
+bool DiskChecker::may_omit_trim(const TrackedVolume& volume, std::uint32_t register_index,
+                                const BlockCopy& version, const TrimBound& bound) const {
   const RegisterRange block = RegisterLayout::get_block_registers(register_index);
-  return version.state == BlockState::kZero && !version.is_in_tail &&
-         std::ranges::any_of(volume.trims, [&](const HistoryChecker::Operation& trim) {
-           // The trim of a part of a block becomes a whole one if the rest is zero.
-           return trim.range.first < block.end && block.first < trim.range.end &&
-                  trim.order >= order_min;
-         });
+  // The trim of a part of a block becomes a whole one if the rest is zero.
+  const bool has_trim = std::ranges::any_of(volume.trims, [&](const TrackedVolume::Trim& trim) {
+    return trim.range.first < block.end && block.first < trim.range.end;
+  });
+  if (!has_trim || version.state != BlockState::kZero || version.is_in_tail) return false;
+  const VolumeId volume_id = cluster_.get_record(volume).volume_id;
+  const BlockAddress address = locate_block(volume, register_index);
+  const std::span writes{cluster_.get_context().settled_writes};
+  return std::ranges::none_of(
+      writes.first(std::min(writes.size(), bound.settled_write_count)), [&](const auto& write) {
+        const auto& [write_volume_id, stripe_index, extent] = write;
+        return write_volume_id == volume_id && stripe_index == address.stripe_index &&
+               address.stripe_block - extent.first_block < extent.block_count &&
+               version.sequence < extent.sequence && extent.sequence < bound.sequence;
+      });
 }
 
 void DiskChecker::check_copies(const TrackedVolume& volume,
@@ -128,15 +135,16 @@ DiskChecker::Comparison DiskChecker::compare_stripe(const TrackedVolume& volume,
         return report_damage(replica, Comparison::kCorruptBlock);
       }
     }
+    const BlockCopy& older = copies[copies[1].sequence < copies[0].sequence ? 1 : 0];
+    const BlockCopy& newer = copies[copies[1].sequence < copies[0].sequence ? 0 : 1];
     // The repair of a map page gives its blocks the page's highest sequence.
     const auto has_raised_sequence = [&](const Extent& extent) {
-      return extent.sequence == std::max(copies[0].sequence, copies[1].sequence) &&
-             extent.first_block <= address.stripe_block &&
+      return extent.sequence == newer.sequence && extent.first_block <= address.stripe_block &&
              address.stripe_block < extent.get_end_block();
     };
     const bool has_valid_sequences =
         copies[0].sequence == copies[1].sequence ||
-        may_omit_trim(volume, index, *std::ranges::min_element(copies, {}, &BlockCopy::sequence)) ||
+        may_omit_trim(volume, index, older, {.sequence = newer.sequence}) ||
         std::ranges::any_of(cluster_.get_context().repaired_extents, has_raised_sequence);
     if (!has_valid_sequences || std::tie(copies[0].state, copies[0].ciphertext) !=
                                     std::tie(copies[1].state, copies[1].ciphertext)) {
@@ -229,8 +237,10 @@ std::array<std::byte, kBlockBytes> DiskChecker::decrypt_block(const TrackedVolum
 }
 
 bool DiskChecker::is_copy(const BlockCopy& version, const WrittenBlock& block) {
-  if (block.write.is_trim &&
-      may_omit_trim(block.volume, block.registers.first, version, block.write.order))
+  const auto trim =
+      std::ranges::find(block.volume.trims, block.write.order, &TrackedVolume::Trim::order);
+  if (block.write.is_trim && may_omit_trim(block.volume, block.registers.first, version,
+                                           {.settled_write_count = trim->settled_write_count}))
     return true;
   if (get_epoch(version.sequence) < block.write.order.lease_epoch) return false;
   const RegisterLayout& layout = block.volume.layout;

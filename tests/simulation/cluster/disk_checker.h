@@ -40,6 +40,11 @@ class DiskChecker {
     const HistoryChecker::Operation& write;
     RegisterRange registers;
   };
+  // Selects the entries of Context::settled_writes that precede a trim.
+  struct TrimBound {
+    std::size_t settled_write_count = SIZE_MAX;
+    Sequence sequence{UINT64_MAX};
+  };
   struct Replica {
     const SimulatedNode* node = nullptr;
     std::unique_ptr<RecoveredStore> store;
@@ -56,6 +61,10 @@ class DiskChecker {
   std::array<std::byte, kBlockBytes> decrypt_block(const TrackedVolume& volume,
                                                    std::uint64_t volume_block,
                                                    const BlockCopy& version);
+  // Returns whether `version` may stand for a later trim, which a replica omits where its blocks
+  // are zero. No write of data may lie between them, because a sync would not replace that data.
+  bool may_omit_trim(const TrackedVolume& volume, std::uint32_t register_index,
+                     const BlockCopy& version, const TrimBound& bound) const;
   bool is_copy(const BlockCopy& version, const WrittenBlock& block);
 
   Cluster& cluster_;

@@ -87,8 +87,17 @@ class ObservedMember final : public store::MemberStore {
 
   void settle(Sequence sequence) override {
     const Sequence previous = get_state().settled_through;
+    const std::size_t write_count = context_.settled_writes.size();
+    for (std::size_t index = 0; index < get_tail_size(); ++index) {
+      const Extent& extent = get_tail_extent(index);
+      if (extent.sequence > sequence) break;
+      if (extent.kind == ExtentKind::kData)
+        context_.settled_writes.emplace_back(get_record().volume_id, get_record().stripe_index,
+                                             extent);
+    }
     member_.settle(sequence);
-    if (get_state().settled_through != previous) trace_event("settle");
+    if (get_state().settled_through == previous) return context_.settled_writes.resize(write_count);
+    trace_event("settle");
   }
 
   void advance(Sequence sequence) override {

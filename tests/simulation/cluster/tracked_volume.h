@@ -28,7 +28,12 @@ struct TrackedVolume {
   bool may_run_out_of_space = false;
   // The submitted trims, which a replica omits where its blocks are zero. Those of a
   // clone's origin have the lowest order.
-  std::vector<HistoryChecker::Operation> trims;
+  struct Trim {
+    RequestOrder order;
+    RegisterRange range;
+    std::size_t settled_write_count = 0;  // The size of Context::settled_writes at its submission.
+  };
+  std::vector<Trim> trims;
   bool has_lost_blocks = false;  // No copy of them is left, so a read may fail.
   std::function<void(const HistoryChecker::Operation& write)> on_acknowledgement;
 };

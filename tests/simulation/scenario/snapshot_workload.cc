@@ -103,7 +103,7 @@ void SnapshotWorkload::clone_snapshot(TrackedSnapshot& snapshot) {
 
 void SnapshotWorkload::start_clone(TrackedVolume& clone, const TrackedSnapshot& snapshot) {
   clone.history.start_from(snapshot.contents, cluster_.get_created_volume_count() * 1'000'000);
-  for (const HistoryChecker::Operation& trim : snapshot.volume.trims)
+  for (const TrackedVolume::Trim& trim : snapshot.volume.trims)
     clone.trims.push_back({.range = trim.range});
   on_clone_(clone);
 }
