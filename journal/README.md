@@ -95,6 +95,9 @@ of its time; the [manual](../README.md#documentation) describes the present.
 - [Admission books a full store](full-store-admission.md)
 - [Background work that one volume causes](store-isolation.md)
 - [Trims cost space](trims.md)
+- [Zeroing an empty TiB](zeroing.md)
+- [Pacing checkpoints for flash](checkpoint-pacing.md)
+- [Freeing the blocks below a lost map page](leak-search.md)
 - [A corrupt map page loses its blocks, not its store](lost-map-pages.md)
 - [Read errors in the log](log-read-errors.md)
 - [Writes on `file` media](file-media.md)

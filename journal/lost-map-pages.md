@@ -53,9 +53,9 @@ because it needs a new log record and a source that has the same tail.
 
 ## What remains
 
-- The blocks below a lost page stay allocated. Each level has 1/128 of the pages of the one below and
+- The blocks below a lost page stayed allocated. Each level has 1/128 of the pages of the one below and
   covers 128 times as much, so the expected leak is about 1 MiB for each level of the tree. Freeing
-  them would take a mark and sweep over all trees.
+  them takes [a search of all trees](leak-search.md), which came later.
 - The checkpoint's other pages have one copy. There is about one for every 128 map pages, or 17 where
   all blocks are shared, and they are in memory. A corrupt one costs the store only if the node restarts before the
   hourly verification, or is down when it happens.

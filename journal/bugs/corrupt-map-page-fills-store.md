@@ -1,6 +1,6 @@
 # The repair of a corrupt map page can fill its store
 
-Script: `corrupt_map_page_fills_store`, found by a model that tested the core. The copies for each snapshot are fixed. **The leak is open.**
+Script: `corrupt_map_page_fills_store`, found by a model that tested the core. The copies for each snapshot were fixed first, and [the leak](../leak-search.md) later.
 
 **Symptom.** One bit was flipped in the root page of a 120 MiB volume with five snapshots. The repair raised the store's usage from 120 to
 485 of 487 MiB, and another volume's admitted writes failed with `ENOSPC`. Without snapshots, 120 MiB were leaked.
@@ -34,6 +34,4 @@ A sweep across checkpoints needs a barrier in each change of a tree, where a mis
 | The repair stops at the unbooked space | Blocks would keep one copy. A failed write loses nothing |
 | Admission subtracts the leak | That keeps no promise to volumes that are already admitted |
 
-**Workaround.** The status calls the store nearly full. Draining its shard and formatting it frees the space.
-
-**Test.** `MapRepairSpaceTest` is the expected failure. Repairing 8 MiB takes 8 MiB more, with or without snapshots.
+**Test.** `MapRepairSpaceTest`. Before the search, repairing 8 MiB took 8 MiB more, with or without snapshots.

@@ -26,6 +26,9 @@ exact sequences, so that test now turns the omission off.
 
 Such a trim changes what a block reads as and frees nothing, so it must be stored, and any reserve runs out. A more compact record would need a new store format.
 
+Format 3 does not change that. Its root chain could hold such trims in 32 bytes each, as it does for waiting forks, but every checkpoint rewrites that chain, and a
+layer with waiting trims has no complete tree for a fork or an import. It would move the limit by a factor of about 100 for a failure that loses nothing. Not built.
+
 **A failure in the script's setup.** Once, on a loaded machine, all 128 MiB were written although the replica's file system was full. Pausing that replica for 1 s
 reproduces it: the holder fails over, the witness takes the writes, and the controller moves the replica to the spare node. The full store stays at 28 MiB.
 That is the intended behavior. The failed run left no logs, so a stall is its likely cause, not a proven one.

@@ -135,6 +135,10 @@ void RepairRequest::complete_check() {
 // ---- Copying them ----
 
 bool RepairRequest::continue_copy() {
+  if (!unpulled_extents_.empty() && get_member().get_store().has_many_waiting_repairs(layer_)) {
+    set_result(Result::kCorrupt);
+    return false;
+  }
   store_trims(missing_trims_);
   for (; !unpulled_extents_.empty() && can_pull(); unpulled_extents_.pop_front()) {
     std::vector<std::uint64_t> blocks(unpulled_extents_.front().block_count);

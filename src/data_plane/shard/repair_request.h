@@ -16,7 +16,8 @@ namespace keel::shard {
 //
 // It checks the member's ranges in the DamageTable. Layers share blocks, so it checks each in all.
 //
-// The result is kCorrupt if blocks remain that may yet become readable, here or at the source.
+// The result is kCorrupt if blocks remain that may yet become readable, here or at the source, or
+// if the store needs a pause. The holder then repeats the request.
 class RepairRequest : public PullRequest {
  public:
   RepairRequest(Session& session, const wire::FrameHeader& header)

@@ -25,6 +25,12 @@ std::size_t Backlog::find_index(const std::vector<Entry>& group, Key key) {
          group.begin();
 }
 
+void Backlog::reserve_entries(Group& group, std::size_t count) {
+  heap_bytes_ -= group.entries.capacity() * sizeof(Entry);
+  group.entries.reserve(count);
+  heap_bytes_ += group.entries.capacity() * sizeof(Entry);
+}
+
 std::optional<Backlog::Entry> Backlog::insert(const Entry& entry) {
   const Key key = entry.key;
   Group& owner = groups_.ensure_value(key >> kGroupBits);
@@ -35,7 +41,7 @@ std::optional<Backlog::Entry> Backlog::insert(const Entry& entry) {
     return std::exchange(group[index], entry);
   }
   if (owner.add_to_filter(key)) ++leaf_count_;
-  if (group.size() == group.capacity()) group.reserve(group.size() + group.size() / 8 + 2);
+  if (group.size() == group.capacity()) reserve_entries(owner, group.size() + group.size() / 8 + 2);
   group.insert(group.begin() + static_cast<std::ptrdiff_t>(index), entry);
   ++block_count_;
   return std::nullopt;
@@ -49,6 +55,7 @@ void Backlog::append_entries(std::span<const Entry> entries) {
       return Key{entry.key} >> kGroupBits != group_key;
     });
     Group& group = groups_.ensure_value(group_key);
+    reserve_entries(group, end - first);
     group.entries.assign(first, end);
     for (; first != end; ++first) leaf_count_ += group.add_to_filter(first->key) ? 1 : 0;
   }
@@ -76,7 +83,10 @@ void Backlog::extract_entries(Key first_key, Key end_key, std::vector<Entry>& ou
       if (std::exchange(found.value->filters[Group::get_leaf_index(entry.key)], 0) != 0)
         --leaf_count_;
     }
-    if (group.empty()) groups_.remove_value(found.index);
+    if (group.empty()) {
+      heap_bytes_ -= group.capacity() * sizeof(Entry);
+      groups_.remove_value(found.index);
+    }
     block_count_ -= output.size();
     return;
   }

@@ -20,8 +20,9 @@ class Backlog {
     MapEntry version;
   };
 
-  Backlog(std::uint32_t backlog_id, std::pmr::memory_resource* memory)
-      : id(backlog_id), waiting_updates(memory), groups_(memory) {}
+  // Adds the size of its arrays, which are not in `memory`, to `heap_bytes`.
+  Backlog(std::uint32_t backlog_id, std::pmr::memory_resource* memory, std::uint64_t& heap_bytes)
+      : id(backlog_id), waiting_updates(memory), groups_(memory), heap_bytes_(heap_bytes) {}
 
   // Keeps the entry with the higher sequence, or the present one. Returns the other, if any.
   std::optional<Entry> insert(const Entry& entry);
@@ -82,9 +83,11 @@ class Backlog {
     std::array<std::uint16_t, (1 << kGroupBits) / kLeafEntryCount> filters{};  // By leaf.
   };
 
+  void reserve_entries(Group& group, std::size_t count);
   static std::size_t find_index(const std::vector<Entry>& group, Key key);
 
-  RadixMap<Group> groups_;  // By key >> kGroupBits.
+  RadixMap<Group> groups_;     // By key >> kGroupBits.
+  std::uint64_t& heap_bytes_;  // Only an empty backlog is destroyed before its store.
   std::uint64_t block_count_ = 0;
   std::uint64_t leaf_count_ = 0;
 };

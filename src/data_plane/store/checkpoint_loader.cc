@@ -85,6 +85,10 @@ Task load_checkpoint(Components& store) {
   if (!std::ranges::is_sorted(store.corrupt_ranges, {}, &CorruptRange::member_id)) {
     throw make_damage("the checkpoint's corrupt ranges are not in the order of member_id");
   }
+  if (is_legacy ? std::ranges::any_of(store.member_context.layers, &Layer::may_have_lost_blocks)
+                : journals.may_have_leak != 0) {
+    store.note_leak();
+  }
   store.state = header.state;
   store.allocator.adjust_map_page_count(header.map_page_count);
 }

@@ -89,7 +89,8 @@ TimePoint Checkpointer::get_deadline() const {
   const bool is_due = 2 * count_committed_log_blocks() >= log.get_block_count() ||
                       changes.update_count >= get_update_count_target() || can_relieve_growth ||
                       changes.has_slow_delta || !store_.garbage.empty() || is_reclaiming_ ||
-                      backlog_updater_.has_urgent_fork() || tree_importer_.has_queued_operation() ||
+                      leak_collector_.has_work() || backlog_updater_.has_urgent_fork() ||
+                      tree_importer_.has_queued_operation() ||
                       ((changes.update_count > 0 || has_deferred_work()) && is_space_short());
   return is_due || needs_timer() ? kImmediately : std::min(idle_deadline_, garbage_deadline_);
 }
@@ -98,7 +99,8 @@ bool Checkpointer::reclaim_space() {
   const Changes& changes = store_.member_context.changes;
   const bool has_changes = changes.update_count > 0 || changes.has_garbage || has_deferred_work();
   is_reclaiming_ |= has_changes;
-  return has_changes || !store_.garbage.empty() || !store_.runner.is_idle();
+  return has_changes || !store_.garbage.empty() || leak_collector_.has_work() ||
+         !store_.runner.is_idle();
 }
 
 void Checkpointer::set_corrupt_ranges(std::vector<CorruptRange> ranges) {
@@ -159,6 +161,14 @@ unsigned Checkpointer::get_pace() const {
   return std::max(log_pace, std::min<std::uint64_t>(std::max(third_count, deferred_pace), 6));
 }
 
+void Checkpointer::update_pacer(TimePoint now) {
+  const std::uint64_t page_count = store_.cache.get_submitted_page_count();
+  pacer_.record_writes(page_count, store_.io_queue.get_written_block_count() - page_count, now);
+  if (pacer_.get_resume_time() > now && (is_awaited_ || is_reclaiming_ || get_pace() > 1 ||
+                                         get_write_delay() > Duration{} || is_space_short()))
+    pacer_.cancel_debt();
+}
+
 // The last eighth of the log is for reserved writes.
 Duration Checkpointer::get_write_delay() const {
   const LogWriter& log = store_.log_writer;
@@ -172,6 +182,10 @@ Duration Checkpointer::get_write_delay() const {
 // ---- How ----
 
 Task Checkpointer::write_checkpoint(CheckpointMode mode) {
+  is_awaited_ = mode == CheckpointMode::kComplete || backlog_updater_.has_urgent_fork() ||
+                tree_importer_.has_queued_operation() ||
+                store_.member_context.changes.has_slow_delta ||
+                store_.allocator.get_write_delay() > Duration{};
   co_await backlog_updater_.plan_checkpoint(mode);
   is_scheduled_ = false;
   idle_deadline_ = garbage_deadline_ = kNever;
@@ -240,14 +254,18 @@ Task Checkpointer::write_bucket(std::size_t bucket_index) {
   co_await write_chain(store_, chain_bytes_, bucket.chain);
 }
 
-// Leaves the rest of the garbage to later checkpoints when commits or writes need this one to end.
+// Leaves the rest of the garbage and of the search for leaks to later checkpoints when commits or
+// writes need this one to end.
 Task Checkpointer::collect_garbage() {
   const LogWriter& log = store_.log_writer;
   const std::uint64_t initial_log_use = log.get_used_block_count();
-  for (unsigned count = 0; count < kGarbageBatchCountMax && !store_.garbage.empty(); ++count) {
+  co_await leak_collector_.update_search();
+  for (unsigned count = 0; count < kGarbageBatchCountMax; ++count) {
+    if (store_.garbage.empty() && !leak_collector_.is_searching()) break;
     if (count >= kGarbageBatchCountMin && (log.is_filling(initial_log_use) || is_space_short()))
       break;
-    co_await tree_merger_.collect_garbage();
+    if (!store_.garbage.empty()) co_await tree_merger_.collect_garbage();
+    if (leak_collector_.is_searching()) co_await leak_collector_.advance_search();
   }
 }
 
@@ -268,9 +286,9 @@ Task Checkpointer::write_root(StoreState state) {
     co_await store_.runner.charge(kItemCost);
   }
   const std::array journals{&store_.reference_counts.get_journal(), &store_.backlogs.journal};
-  append_bytes(chain_bytes_, get_object_bytes(JournalHeader{journals[0]->runs.size() - 1,
-                                                            journals[1]->runs.size() - 1,
-                                                            store_.backlogs.layers.size()}));
+  append_bytes(chain_bytes_, get_object_bytes(JournalHeader{
+                                 journals[0]->runs.size() - 1, journals[1]->runs.size() - 1,
+                                 store_.backlogs.layers.size(), store_.may_have_leak ? 1U : 0U}));
   for (const Journal* const journal : journals) {
     for (std::size_t index = 0; index + 1 < journal->runs.size(); ++index) {
       append_bytes(chain_bytes_, get_object_bytes(journal->runs[index].index.head));

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "data_plane/store/backlog_updater.h"
+#include "data_plane/store/checkpoint_pacer.h"
 #include "data_plane/store/plane_writer.h"
 #include "data_plane/store/tree_importer.h"
 
@@ -12,7 +13,7 @@ namespace keel::store {
 // truncates the log, and frees the blocks that were replaced before it started.
 class Checkpointer {
  public:
-  explicit Checkpointer(Components& store) : store_(store), tree_merger_(store) {}
+  explicit Checkpointer(Components& store) : store_(store) {}
 
   // Has a checkpoint start a second after the last call, so that an idle store frees its replaced
   // blocks, and so that recovery can tell corruption of the last commit from a torn write.
@@ -35,6 +36,10 @@ class Checkpointer {
   // Returns 1, or up to 6 as the checkpoint falls behind: a full log would stop all commits.
   unsigned get_pace() const;
   Duration get_write_delay() const;
+  // Returns when the running checkpoint may have its next slice.
+  TimePoint get_resume_time() const { return pacer_.get_resume_time(); }
+  // Each poll of the store calls it.
+  void update_pacer(TimePoint now);
 
  private:
   bool needs_timer() const;
@@ -52,13 +57,16 @@ class Checkpointer {
   Task free_retired_blocks();
 
   Components& store_;
-  TreeMerger tree_merger_;
+  LeakCollector leak_collector_{store_};
+  TreeMerger tree_merger_{store_, leak_collector_};
   TreeImporter tree_importer_{store_, tree_merger_};
   BacklogUpdater backlog_updater_{store_};
   PlaneWriter plane_writer_{store_};
+  CheckpointPacer pacer_;
   std::vector<std::byte> chain_bytes_;
   std::uint64_t frozen_leaf_count_ = 0;  // estimate_leaf_writes() while the checkpoint merges them.
   bool is_reclaiming_ = false;           // The next checkpoint is CheckpointMode::kComplete.
+  bool is_awaited_ = false;  // Writes, a repair or an import may wait for the running checkpoint.
   bool is_scheduled_ = false;
   // store_.corrupt_ranges has gained a member, or a block, since a checkpoint last wrote it.
   bool has_new_corrupt_member_ = false;

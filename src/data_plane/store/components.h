@@ -26,14 +26,16 @@ struct Components {
     const std::uint64_t block_count = usage.capacity_block_count - usage.free_block_count;
     const std::uint64_t leaf_count =
         std::min(allocator.get_map_page_count(), block_count / kLeafEntryCount);
-    // A backlog's arrays are not in the arena, and have some spare capacity.
-    const std::uint64_t other_bytes = arena.get_size_bytes() -
-                                      std::min(arena.get_size_bytes(), cache.get_admitted_bytes()) +
-                                      backlogs.block_count * sizeof(Backlog::Entry) * 9 / 8;
+    const std::uint64_t other_bytes =
+        arena.get_size_bytes() - std::min(arena.get_size_bytes(), cache.get_admitted_bytes()) +
+        member_context.backlog_heap_bytes + reference_counts.get_peak_inversion_bytes();
     cache.resize(std::max(leaf_count * kMemoryBytesPerLeaf,
                           other_bytes + leaf_count * kCacheBytesPerLeaf * 3 / 4) -
                  other_bytes);
   }
+
+  // Call it when a map page is freed without dropping its references.
+  void note_leak() { may_have_leak = has_new_leak = true; }
 
   // Drops one reference to the page of `subtree`, which becomes garbage if that was the last.
   void release_subtree(const Subtree& subtree) {
@@ -68,6 +70,8 @@ struct Components {
   bool is_superblock_deferred = false;
   Chain root_chain;
   std::deque<Subtree> garbage;  // Subtrees that no map references, whose blocks are still mapped.
+  bool may_have_leak = false;   // Some blocks have more references than the trees account for.
+  bool has_new_leak = false;    // Since LeakCollector last started a search.
   unsigned pace = 1;            // Of the running slice. See Checkpointer::get_pace.
   TimePoint page_retry_start = kNever;  // While a checkpoint repeats the read of a map page.
 

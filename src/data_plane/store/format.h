@@ -340,6 +340,7 @@ struct JournalHeader {
   std::uint64_t plane_run_count = 0;
   std::uint64_t backlog_run_count = 0;
   std::uint64_t backlog_count = 0;
+  std::uint64_t may_have_leak = 0;  // See LeakCollector.
 };
 
 struct StoredLayer {

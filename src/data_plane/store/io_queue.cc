@@ -42,6 +42,7 @@ void IoQueue::flush() {
   request.segments = {request.segment_storage.data(), request.segment_count};
   outstanding_requests_.push_back(request);
   add_load(request, 1);
+  if (request.is_write) written_block_count_ += request.block_count;
   if (request.kind == IoKind::kDataRead &&
       read_errors_.has_slow_block(request.address, request.block_count)) {
     return start_retry(request);

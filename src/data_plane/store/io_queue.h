@@ -66,6 +66,8 @@ class IoQueue {
   TimePoint get_oldest_request_time() const;
 
   const DeviceLoad& get_load() const { return load_; }
+  // Since the store was opened.
+  std::uint64_t get_written_block_count() const { return written_block_count_; }
   bool has_failing_device() const { return read_errors_.has_failing_device(); }
   // Whether a read has had a temporary error within the last kOutageTimeout.
   bool has_recent_temporary_error() const { return now_ < temporary_error_expiry_; }
@@ -142,6 +144,7 @@ class IoQueue {
   TimePoint temporary_error_expiry_;
   Size size_ = read_size();
   DeviceLoad load_;
+  std::uint64_t written_block_count_ = 0;
   ObjectPool<Request> request_pool_;
   IntrusiveList<Request> outstanding_requests_;  // In submission order.
   Request* open_request_ = nullptr;

@@ -21,6 +21,7 @@ Layer::Layer(MemberContext& context, MemberId owner_id, Layer* base)
       deltas_{Delta{context.memory}, Delta{context.memory}},
       joined_checkpoint_count_(context.checkpoint_count),
       creation_checkpoint_count_(context.checkpoint_count) {
+  context.layers.push_back(*this);
   if (base == nullptr) return;
   base->forks_.push_back(this);
   sequence_max_ = base->sequence_max_;
@@ -107,11 +108,19 @@ std::uint64_t Layer::count_delta_blocks() const {
          (backlog_ ? backlog_->get_block_count() + backlog_->waiting_updates.get_block_count() : 0);
 }
 
+std::uint64_t Layer::count_waiting_repairs() const {
+  return deltas_[0].get_repair_count() + deltas_[1].get_repair_count() +
+         (backlog_ ? backlog_->waiting_updates.get_block_count() : 0);
+}
+
 // Every checkpoint writes all waiting repairs, so they must be few.
 bool Layer::can_defer_repair() const {
-  const std::uint64_t count = deltas_[0].get_repair_count() + deltas_[1].get_repair_count() +
-                              (backlog_ ? backlog_->waiting_updates.get_block_count() : 0);
-  return count < context_.urgent_entry_count / 4 && base_->has_long_backlogs();
+  return count_waiting_repairs() < context_.urgent_entry_count / 4 && base_->has_long_backlogs();
+}
+
+bool Layer::has_many_waiting_repairs() const {
+  return base_ != nullptr && count_waiting_repairs() >= context_.urgent_entry_count / 8 &&
+         base_->has_long_backlogs();
 }
 
 std::uint64_t Layer::count_allocated_blocks() const {
@@ -255,7 +264,7 @@ StoredLayer Layer::encode(SnapshotId frozen_snapshot_id, Sequence frozen_sequenc
 // ---- The backlog ----
 
 Backlog& Layer::create_backlog(std::uint32_t id) {
-  backlog_ = std::make_unique<Backlog>(id, context_.memory);
+  backlog_ = std::make_unique<Backlog>(id, context_.memory, context_.backlog_heap_bytes);
   return *backlog_;
 }
 

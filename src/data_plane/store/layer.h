@@ -15,7 +15,7 @@ namespace keel::store {
 // A tree exists only for the state at a checkpoint, and lacks the updates in the backlog. So a new
 // fork has no tree, and reads through its base until a checkpoint has merged all updates of the
 // base. That checkpoint gives it a reference to the base's tree.
-class Layer {
+class Layer : public ListNode<> {
  public:
   // A lookup searches the updates of each base.
   static constexpr unsigned kBaseCountTarget = 4;
@@ -47,6 +47,8 @@ class Layer {
   // update_page_demand must follow.
   std::uint64_t add_write(const StoredWrite& write, bool is_repair);
   void update_page_demand();
+  // Whether further repairs would soon have one checkpoint merge the long backlogs of the bases.
+  bool has_many_waiting_repairs() const;
   // Counts the blocks that the deleted layer before this one added as this one's.
   void inherit_blocks(const Layer& previous);
   // Reserves the pages that the member's unsettled writes, up to `key_max`, may add.
@@ -103,6 +105,7 @@ class Layer {
 
  private:
   std::uint64_t count_delta_blocks() const;
+  std::uint64_t count_waiting_repairs() const;
   bool can_defer_repair() const;
 
   MemberContext& context_;

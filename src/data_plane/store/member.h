@@ -52,6 +52,9 @@ class Member final : public MemberStore {
   void accept_view(ViewId view_id) override;
   bool merge(Write write) override { return store_write(RecordType::kMerge, std::move(write)); }
   bool repair(Write write, Sequence layer) override;
+  bool has_many_waiting_repairs(Sequence layer) const override {
+    return layers_.select_layer(layer).has_many_waiting_repairs();
+  }
 
   std::size_t get_snapshot_count() const override { return layers_.get_snapshot_count(); }
   SnapshotSummary describe_snapshot(std::size_t index) const override {

@@ -4,11 +4,13 @@
 #include <memory_resource>
 #include <vector>
 
+#include "common/base/intrusive_list.h"
 #include "data_plane/store/store.h"
 
 namespace keel::store {
 
 class Allocator;
+class Layer;
 class LogWriter;
 class Reader;
 
@@ -37,8 +39,10 @@ struct MemberContext {
   // The entries of urgent backlogs that one checkpoint merges: about half a second's work.
   std::uint64_t urgent_entry_count;
   std::uint64_t checkpoint_count = 0;  // Of those started since the store was opened.
+  std::uint64_t backlog_heap_bytes = 0;
   Changes changes{};
   std::vector<LostRange> lost_ranges{};  // See Store::take_lost_ranges.
+  IntrusiveList<Layer> layers{};         // All that exist, also the deleted ones.
 };
 
 }  // namespace keel::store

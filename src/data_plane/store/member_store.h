@@ -129,6 +129,9 @@ class MemberStore {
   // Like merge(), but also replaces a block of equal sequence, whose copy here is corrupt. Does
   // nothing if `write` is newer than the selected layer. Other layers may keep the corrupt copy.
   [[nodiscard]] virtual bool repair(Write write, Sequence layer) = 0;
+  // Whether repairs of the layer should pause. They wait for a fork, which checkpoints complete in
+  // steps; twice as many would have one checkpoint do that, and delay all writes.
+  virtual bool has_many_waiting_repairs(Sequence layer) const = 0;
 
   // In ascending order.
   virtual std::size_t get_snapshot_count() const = 0;

@@ -132,6 +132,7 @@ void PageCache::submit_writes(unsigned pace) {
              get_next_address() == address);
     io_queue_.flush();
     ++write_request_count_;
+    submitted_page_count_ += write.pins.size();
   }
 }
 

@@ -102,6 +102,7 @@ class PageCache {
   std::optional<MapEntry> find_entry(Address address, unsigned index);
   // Starts to load what find_entry needs first into the CPU's cache.
   void prefetch_page(Address address) const { admitted_pages_.prefetch_slot(address); }
+  bool is_admitted(Address address) const { return admitted_pages_.contains(address); }
   bool contains(Address address) const {
     return open_pages_.contains(address) || admitted_pages_.contains(address);
   }
@@ -118,6 +119,7 @@ class PageCache {
   bool is_write_queue_full() const { return unwritten_count_ >= kUnwrittenCountMax; }
   bool has_unwritten_pages() const { return unwritten_count_ > 0; }
   bool is_unwritten(Address address) const;
+  std::uint64_t get_submitted_page_count() const { return submitted_page_count_; }
 
  private:
   static constexpr std::size_t kUnwrittenCountMax = 48;
@@ -185,6 +187,7 @@ class PageCache {
   std::deque<Pin> write_queue_;
   std::size_t write_request_count_ = 0;
   std::size_t unwritten_count_ = 0;
+  std::uint64_t submitted_page_count_ = 0;
   std::uint64_t corrupt_page_count_ = 0;
 };
 

@@ -99,6 +99,8 @@ void ReferenceCounts::mark_saved(Page& page) {
 
 ReferenceCounts::Inversions ReferenceCounts::take_inversions() {
   open_pages_ = {};
+  peak_inversion_bytes_ =
+      std::max<std::uint64_t>(peak_inversion_bytes_, inversions_.pages.size() * kBlockBytes);
   return std::exchange(inversions_, {});
 }
 

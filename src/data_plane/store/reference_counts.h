@@ -66,6 +66,8 @@ class ReferenceCounts {
     bool is_incomplete = false;  // It is cheaper to save all pages, so `pages` lacks some.
   };
   Inversions take_inversions();
+  // The most memory that they have taken, which the buffer pool keeps.
+  std::uint64_t get_peak_inversion_bytes() const { return peak_inversion_bytes_; }
 
  private:
   static bool test_bit(const Page& page, Address address) {
@@ -80,6 +82,7 @@ class ReferenceCounts {
   std::uint64_t dirty_page_count_ = 0;
   Journal journal_;
   Inversions inversions_;
+  std::uint64_t peak_inversion_bytes_ = 0;
   std::array<InversionPage*, kPlaneCount> open_pages_{};  // In inversions_, by plane.
 };
 

@@ -139,7 +139,10 @@ class DeviceStore final : public Store {
     return get_background_deadline();
   }
   TimePoint get_background_deadline() const override {
-    if (store_.runner.is_runnable()) return kImmediately;
+    if (store_.runner.is_runnable())
+      return checkpointer_.get_resume_time() > store_.io_queue.get_time()
+                 ? checkpointer_.get_resume_time()
+                 : kImmediately;
     if (!store_.runner.is_idle()) return store_.runner.get_wake_time();
     if (store_.io_queue.has_outage_timed_out()) return kImmediately;
     if (store_.is_superblock_deferred) return store_.log_writer.has_work() ? kImmediately : kNever;
@@ -198,6 +201,7 @@ class DeviceStore final : public Store {
     if (has_failed()) return true;
 
     if (is_open_) checkpointer_.start_timers(now);
+    if (is_open_) checkpointer_.update_pacer(now);
     if (includes_background) has_worked |= poll_background(now);
     if (is_writable() && (is_resized || store_.allocator.has_new_demand())) {
       store_.allocator.grow_device();
@@ -214,7 +218,7 @@ class DeviceStore final : public Store {
       store_.runner.start(write_deferred_superblock());
     }
     if (store_.runner.get_wake_time() <= now) store_.runner.wake();
-    if (!store_.runner.is_runnable()) return false;
+    if (!store_.runner.is_runnable() || checkpointer_.get_resume_time() > now) return false;
     store_.pace = is_open_ ? checkpointer_.get_pace() : kRecoveryPace;
     store_.runner.run_slice(store_.pace);
     store_.cache.submit_writes(store_.pace);

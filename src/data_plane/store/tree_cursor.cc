@@ -92,6 +92,8 @@ void TreeCursor::read_ahead(Key key, Sequence sequence_min) {
     const MapEntry& entry =
         (is_in_page(key) ? page_ : later_parent).get<InteriorPage>().entries[index];
     if (!entry.has_address() || entry.sequence < sequence_min) continue;
+    // Only the others keep the device busy.
+    if (cache_->is_admitted(entry.pointer.address)) continue;
     --count;
     if (key < read_ahead_key_) continue;
     read_ahead_key_ = get_entry_end_key(key, kLeafLevel);

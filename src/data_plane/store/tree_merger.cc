@@ -1,7 +1,6 @@
 #include "data_plane/store/tree_merger.h"
 
 #include <algorithm>
-#include <bitset>
 #include <cstring>
 #include <numeric>
 
@@ -299,39 +298,45 @@ Duration TreeMerger::merge_leaf(LeafPage& page, Key first_key) {
   return item_count * kItemCost;
 }
 
-// Like merge_leaf. A repair gives each layer that shared a lost page its own copy of each block,
-// with the page's sequence. This frees the copies that equal the version in newer_layer_'s tree.
+// Like merge_leaf. A repair gives each layer that shared a corrupt block or a lost page its own
+// copy. This frees the copies that equal another copy in newer_layer_'s tree.
 Task TreeMerger::merge_repaired_leaf(LeafPage& page, Key first_key) {
-  std::bitset<kLeafEntryCount> was_lost;
-  for (unsigned index = 0; index < kLeafEntryCount; ++index)
-    was_lost[index] = page.entries[index].is_lost();
-  const Duration cost = merge_leaf(page, first_key);
+  const LeafPage old_page = page;
+  Duration cost = merge_leaf(page, first_key) + kLeafEntryCount * kItemCost;
 
   TreeCursor cursor(store_.cache, newer_layer_->get_root(), volume_id_);
   for (unsigned index = 0; index < kLeafEntryCount; ++index) {
     MapEntry& entry = page.entries[index];
-    if (!was_lost[index] || !entry.has_address()) continue;
+    const MapEntry& old_entry = old_page.entries[index];
+    // Any other new block is a write, of which the newer layer has no copy of its own.
+    const bool is_repaired = entry.has_address() && entry != old_entry &&
+                             (old_entry.is_lost() || entry.sequence == old_entry.sequence);
+    if (!is_repaired) continue;
     std::optional<Run> run;
     while (cursor.is_waiting() || !(run = cursor.find_run(first_key + index, Sequence{})))
       co_await store_.runner.wait();
     const MapEntry& newer = run->version.entry;
-    if (newer.has_address() && newer.sequence == entry.sequence &&
+    if (newer.has_address() && newer != old_entry && newer.sequence == entry.sequence &&
         newer.pointer.checksum == entry.pointer.checksum) {
       add_reference(newer);
       release_block(std::exchange(entry, newer));
     }
+    cost += 2 * kItemCost;
   }
-  co_await store_.runner.charge(cost + (kLeafEntryCount + 2 * was_lost.count()) * kItemCost);
+  co_await store_.runner.charge(cost);
 }
 
-// The page's references are unknown, so the blocks below it stay allocated.
+// The page's references are unknown, so the blocks below it are left to the LeakCollector.
 void TreeMerger::discard_corrupt_page(Subtree& subtree, Key first_key) {
   store_.member_context.lost_ranges.push_back(
       {bucket_->members[member_index_]->get_record().member_id, first_key,
        std::min(first_key + get_span(subtree.level), kStripeBlockCountMax),
        subtree.entry.sequence});
   const Address address = subtree.entry.pointer.address;
-  if (!store_.reference_counts.drop_shared_reference(address)) free_page(address);
+  if (!store_.reference_counts.drop_shared_reference(address)) {
+    free_page(address);
+    store_.note_leak();
+  }
   subtree.entry.pointer = MapEntry::kLostPointer;
   layer_->has_repairs = layer_->may_have_lost_blocks = true;
   report_loss_to_readers();
@@ -399,11 +404,8 @@ void TreeMerger::add_reference(const MapEntry& entry) {
 }
 
 void TreeMerger::release_block(const MapEntry& entry) {
-  if (entry.has_address() && !store_.reference_counts.drop_shared_reference(entry.pointer.address))
-    free_block(entry.pointer.address);
-}
-
-void TreeMerger::free_block(Address address) {
+  const Address address = entry.pointer.address;
+  if (!entry.has_address() || store_.reference_counts.drop_shared_reference(address)) return;
   store_.reference_counts.clear_mapped(address);
   store_.allocator.retire(address);
 }
@@ -418,7 +420,8 @@ MapEntry TreeMerger::write_page(Buffer page, Sequence sequence_max, bool is_admi
 }
 
 void TreeMerger::free_page(Address address) {
-  free_block(address);
+  store_.reference_counts.clear_mapped(address);
+  if (!leak_collector_.retain_page(address)) store_.allocator.retire(address);
   store_.allocator.adjust_map_page_count(-1);
   replaced_pages_.push_back(address);
 }
@@ -454,7 +457,10 @@ Task TreeMerger::collect_garbage() {
 // Returns the estimated CPU time.
 Duration TreeMerger::free_garbage_page(const Subtree& subtree, const PageCache::Pin& page) {
   free_page(subtree.entry.pointer.address);
-  if (!page.is_loaded()) return kItemCost;
+  if (!page.is_loaded()) {
+    store_.note_leak();
+    return kItemCost;
+  }
   if (subtree.level == kLeafLevel) {
     store_.reference_counts.prefetch_counts(page.get<LeafPage>().entries,
                                             /*includes_mapped_bits=*/false);

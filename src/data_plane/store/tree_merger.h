@@ -4,13 +4,15 @@
 #include <optional>
 
 #include "data_plane/store/leaf_prefetcher.h"
+#include "data_plane/store/leak_collector.h"
 
 namespace keel::store {
 
 // Does a checkpoint's work on map trees: merges frozen deltas by copy-on-write, and frees garbage.
 class TreeMerger {
  public:
-  explicit TreeMerger(Components& store) : store_(store) {}
+  TreeMerger(Components& store, LeakCollector& leak_collector)
+      : store_(store), leak_collector_(leak_collector) {}
 
   void start_checkpoint() {
     has_found_bad_sector_ = false;
@@ -58,17 +60,17 @@ class TreeMerger {
   void add_reference(const MapEntry& entry);
   // Drops one reference, and frees the block if it has none left.
   void release_block(const MapEntry& entry);
-  void free_block(Address address);
 
   MapEntry write_page(Buffer page, Sequence sequence_max, bool is_admitted = true);
   void free_page(Address address);
   Duration free_garbage_page(const Subtree& subtree, const PageCache::Pin& page);
 
   Components& store_;
+  LeakCollector& leak_collector_;
   LeafPrefetcher prefetcher_{store_};
   std::deque<Address> replaced_pages_;
   // The checkpoint has waited for a page in vain. Writes may wait for it, so it then waits for no
-  // garbage page, whose loss only leaks space.
+  // garbage page, whose blocks LeakCollector then frees.
   bool has_found_bad_sector_ = false;
   std::uint64_t merged_leaf_count_ = 0;  // By the running checkpoint.
   // Of the member that is being merged.

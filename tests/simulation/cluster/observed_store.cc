@@ -63,6 +63,9 @@ class ObservedMember final : public store::MemberStore {
     return member_.find_layer_index(layer);
   }
 
+  bool has_many_waiting_repairs(Sequence layer) const override {
+    return member_.has_many_waiting_repairs(layer);
+  }
   bool has_pending_fork() const override { return member_.has_pending_fork(); }
   bool has_repairs(Sequence layer) const override { return member_.has_repairs(layer); }
   const SnapshotRetention& get_retention() const override { return member_.get_retention(); }

@@ -55,6 +55,7 @@ StoredRoot read_stored_root(const DiskImage& image) {
   root.buckets = decoder.read_array<BlockPointer>(root.header.bucket_count);
   root.garbage = decoder.read_array<store::Subtree>(root.header.garbage_count);
   const auto journals = decoder.read<store::JournalHeader>();
+  root.may_have_leak = journals.may_have_leak != 0;
   root.plane_runs = read_runs(image, decoder, journals.plane_run_count);
   root.backlog_runs = read_runs(image, decoder, journals.backlog_run_count);
   while (root.backlogs.size() < journals.backlog_count) {

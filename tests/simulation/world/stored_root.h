@@ -20,6 +20,7 @@ struct StoredRoot {
   std::vector<std::vector<store::BlockPointer>> plane_runs;
   std::vector<std::vector<store::BlockPointer>> backlog_runs;
   std::vector<store::StoredBacklog> backlogs;
+  bool may_have_leak = false;
 };
 
 StoredRoot read_stored_root(const DiskImage& image);

@@ -36,9 +36,9 @@ TEST(FullStoreTest, AFullStoreFailsWritesUntilATrimFreesSpace) {
   EXPECT_EQ(client.run(Operation::kWrite, 0, kChunkBytes, 2).code, StatusCode::kOk);
 }
 
-// No trim frees a block. Returns how many fail.
-unsigned trim_unwritten_space(TestCluster& cluster, TestClient& client,
-                              std::uint64_t length_bytes) {
+// Trims 120 scattered ranges above the blocks of fill_store. Of share_scattered_leaves, they
+// include only blocks that the snapshot keeps.
+unsigned count_refused_trims(TestCluster& cluster, TestClient& client, std::uint64_t length_bytes) {
   client.requests.clear();
   for (std::uint64_t index = 0; index < 120; ++index) {
     EXPECT_TRUE(client.submit(Operation::kTrim, (32 + 8 * index) * kMiB + kBlockBytes, length_bytes)
@@ -65,17 +65,21 @@ void share_scattered_leaves(TestCluster& cluster, TestClient& client) {
 }
 
 TEST(FullStoreTest, SmallTrimsOfUnwrittenSpaceUseNone) {
-  TestCluster cluster;
+  TestCluster cluster{16 << 20};
   TestClient client{cluster, TestCluster::make_lease(1)};
   ASSERT_EQ(client.run(Operation::kWrite, 1000 * kMiB, kBlockBytes, 1).code, StatusCode::kOk);
-  ASSERT_EQ(client.run(Operation::kTrim, 0, kMiB).code, StatusCode::kOk);  // It settles the write.
-  const auto count_free_blocks = [&] {
+  fill_store(client);
+  ASSERT_EQ(client.requests.back().code, StatusCode::kNoSpace);
+  // It settles the writes.
+  ASSERT_EQ(client.run(Operation::kTrim, 24 * kMiB, kMiB).code, StatusCode::kOk);
+  // Unlike free_block_count, this includes the reserve that a full store's trims would use.
+  const auto count_trim_blocks = [&] {
     cluster.loop.run_for(5s);
-    return cluster.get_node(0).store->get_usage().free_block_count;
+    return cluster.get_node(0).store->get_usage().trim_block_count;
   };
-  const std::uint64_t free_block_count = count_free_blocks();
-  EXPECT_EQ(trim_unwritten_space(cluster, client, kBlockBytes), 0);
-  EXPECT_EQ(count_free_blocks(), free_block_count);
+  const std::uint64_t trim_block_count = count_trim_blocks();
+  EXPECT_EQ(count_refused_trims(cluster, client, kBlockBytes), 0);
+  EXPECT_EQ(count_trim_blocks(), trim_block_count);
 }
 
 // Each trim copies a leaf of the snapshot.
@@ -88,7 +92,7 @@ TEST(FullStoreTest, ScatteredTrimsFailWithoutAFailoverAndLeaveRoomForALargeOne) 
     if (client.run(Operation::kTrim, offset, kBlockBytes).code != StatusCode::kOk) break;
   }
   EXPECT_EQ(client.requests.back().code, StatusCode::kNoSpace);
-  EXPECT_EQ(trim_unwritten_space(cluster, client, kBlockBytes), 120);
+  EXPECT_EQ(count_refused_trims(cluster, client, kBlockBytes), 120);
   EXPECT_TRUE(is_filled(client.run(Operation::kRead, 0, kChunkBytes).bytes, 1));
 
   EXPECT_EQ(client.run(Operation::kTrim, 0, end_offset).code, StatusCode::kOk);
@@ -116,7 +120,7 @@ TEST(FullStoreTest, LargeTrimsOfUnwrittenSpaceLeaveTheReserveForATrimOfData) {
   TestClient client{cluster, TestCluster::make_lease(1)};
   const std::uint64_t end_offset = fill_store(client);
   for (std::uint64_t length = 4; length < 8; ++length)
-    EXPECT_EQ(trim_unwritten_space(cluster, client, length * kMiB), 0);
+    EXPECT_EQ(count_refused_trims(cluster, client, length * kMiB), 0);
   EXPECT_EQ(client.run(Operation::kTrim, 0, end_offset).code, StatusCode::kOk);
   EXPECT_EQ(client.run(Operation::kWrite, 0, kChunkBytes, 2).code, StatusCode::kOk);
 }
@@ -132,7 +136,7 @@ TEST(FullStoreTest, LargeTrimsOfUnwrittenSpaceSucceedOnAFullWitness) {
   ASSERT_EQ(client.requests.back().code, StatusCode::kNoSpace);
   unsigned failed_count = 0;
   for (std::uint64_t length = 4; length < 8; ++length)
-    failed_count += trim_unwritten_space(cluster, client, length * kMiB);
+    failed_count += count_refused_trims(cluster, client, length * kMiB);
   test::expect_known_issue([&] { EXPECT_EQ(failed_count, 0); });
 }
 
@@ -149,7 +153,7 @@ TEST(FullStoreTest, LargeTrimsOnAFullWitnessReachTheStaleReplica) {
   ASSERT_TRUE(client.submit(Operation::kWrite, 0, 24 * kMiB, 2).is_ok());
   ASSERT_TRUE(cluster.loop.run_until([&] { return client.requests.back().code.has_value(); }, 60s));
   ASSERT_EQ(client.requests.back().code, StatusCode::kNoSpace);
-  trim_unwritten_space(cluster, client, 4 * kMiB);
+  count_refused_trims(cluster, client, 4 * kMiB);
   std::vector<std::uint64_t> trimmed_offsets;
   for (std::uint64_t index = 0; index < 120; ++index)
     if (client.requests[index].code == StatusCode::kOk)
@@ -173,7 +177,7 @@ TEST(FullStoreTest, LargeTrimsOfASnapshotsBlocksSucceed) {
   share_scattered_leaves(cluster, client);
   fill_store(client);
   ASSERT_EQ(cluster.get_node(0).store->list_members().front()->get_snapshot_count(), 1);
-  const unsigned failed_count = trim_unwritten_space(cluster, client, 4 * kMiB);
+  const unsigned failed_count = count_refused_trims(cluster, client, 4 * kMiB);
   test::expect_known_issue([&] { EXPECT_EQ(failed_count, 0); });
 }
 
@@ -184,7 +188,7 @@ TEST(FullStoreTest, LargeTrimsFailWithoutAFailoverOnceTheReserveIsUsed) {
   use_up_trim_reserves(cluster);
   unsigned failed_count = 0;
   for (std::uint64_t length = 4; length < 8; ++length) {
-    failed_count += trim_unwritten_space(cluster, client, length * kMiB);
+    failed_count += count_refused_trims(cluster, client, length * kMiB);
   }
   EXPECT_GT(failed_count, 0);
   EXPECT_EQ(client.get_volume().get_statistics().failover_count, 0);

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known_issue.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -35,7 +34,7 @@ TEST(TemporaryDataErrorTest, SnapshotsStillShareTheirBlocksAfterTheError) {
   cluster.loop.run_for(60s);
   const std::uint64_t added_block_count =
       initial_block_count - std::min(initial_block_count, node.store->get_usage().free_block_count);
-  test::expect_known_issue([&] { EXPECT_LE(added_block_count, kSizeBytes / kBlockBytes); });
+  EXPECT_LE(added_block_count, kSizeBytes / kBlockBytes);
 }
 
 }  // namespace

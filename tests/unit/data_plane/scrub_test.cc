@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "simulation/world/map_pages.h"
-#include "support/known_issue.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -227,8 +226,7 @@ TEST_P(MapRepairSpaceTest, RepairOfARootPageUsesNoFurtherSpace) {
   cluster.loop.run_for(40s);
   const std::uint64_t added_block_count =
       initial_block_count - std::min(initial_block_count, get_free_block_count());
-  EXPECT_LE(added_block_count, (kSizeBytes + kMiB) / kBlockBytes) << "layers must share the copy";
-  test::expect_known_issue([&] { EXPECT_LE(added_block_count, kMiB / kBlockBytes); });
+  EXPECT_LE(added_block_count, kMiB / kBlockBytes);
 }
 
 INSTANTIATE_TEST_SUITE_P(, MapRepairSpaceTest, testing::Values(0, 3));

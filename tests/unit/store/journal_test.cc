@@ -3,14 +3,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <map>
-
 #include "common/base/checksum.h"
 #include "data_plane/store/codec.h"
 #include "simulation/world/map_pages.h"
 #include "simulation/world/stored_root.h"
 #include "unit/store/image_editor.h"
-#include "unit/store/store_driver.h"
+#include "unit/store/journal_scenario.h"
 
 namespace keel::store {
 namespace {
@@ -20,106 +18,6 @@ using simulation::StoredRoot;
 using testing::Contains;
 using testing::Field;
 using testing::Ne;
-
-// The sequence of each block with data.
-using Blocks = std::map<std::uint64_t, Sequence>;
-
-class JournalScenario {
- public:
-  explicit JournalScenario(std::uint64_t seed = 1, std::uint64_t map_leaf_count = 400)
-      : driver({256 * kMebibyte, 256 * kMebibyte}, kJournalOptions, seed),
-        random(seed),
-        leaf_count(map_leaf_count) {
-    driver.wait_until_open();
-    driver.create_member(1);
-    layers[{1, kLiveLayer}];
-  }
-
-  void write_block(std::uint64_t member_id, std::uint64_t block) {
-    ASSERT_TRUE(
-        driver.get_member(member_id).merge(driver.make_write(make_data_extent(++sequence, block))));
-    layers[{member_id, kLiveLayer}][block] = Sequence{sequence};
-    driver.commit();
-  }
-  void write_random_blocks(std::uint64_t member_id, unsigned count) {
-    while (count-- > 0)
-      write_block(member_id,
-                  random.draw_below(leaf_count) * kLeafEntryCount + random.draw_below(16));
-  }
-  void repair_random_blocks(std::uint64_t member_id, Sequence layer, unsigned count) {
-    const Blocks& blocks = layers.at({member_id, layer});
-    for (; count > 0 && !blocks.empty(); --count) {
-      const auto [block, version] = *std::next(blocks.begin(), random.draw_below(blocks.size()));
-      ASSERT_TRUE(driver.get_member(member_id).repair(
-          driver.make_write(make_data_extent(to_integer(version), block)), layer));
-    }
-  }
-  void trim_blocks(std::uint64_t member_id, std::uint64_t first_block, std::uint64_t count) {
-    ASSERT_TRUE(
-        driver.get_member(member_id).merge({make_trim_extent(++sequence, first_block, count)}));
-    std::erase_if(layers[{member_id, kLiveLayer}],
-                  [=](const auto& block) { return block.first - first_block < count; });
-  }
-  Sequence add_snapshot(std::uint64_t member_id) {
-    const Sequence layer{++sequence};
-    driver.get_member(member_id).advance_to_snapshot(
-        make_snapshot_marker(SnapshotId(sequence), layer));
-    layers[{member_id, layer}] = layers[{member_id, kLiveLayer}];
-    return layer;
-  }
-  void add_clone(std::uint64_t member_id, std::uint64_t parent_id, Sequence origin) {
-    driver.create_clone(member_id, driver.get_member(parent_id), origin);
-    layers[{member_id, kLiveLayer}] = layers[{parent_id, origin}];
-  }
-  void delete_snapshots(std::uint64_t member_id) {
-    driver.get_member(member_id).set_retention({SnapshotId(sequence), {}});
-    layers.erase(layers.lower_bound({member_id, {}}), layers.find({member_id, kLiveLayer}));
-  }
-  void delete_member(std::uint64_t member_id) {
-    driver.get_store().delete_member(MemberId{member_id});
-    layers.erase(layers.lower_bound({member_id, {}}), layers.lower_bound({member_id + 1, {}}));
-  }
-
-  StoredRoot read_root() { return simulation::read_stored_root(driver.get_image()); }
-  std::uint64_t count_used_blocks() {
-    const StoreUsage usage = driver.get_store().get_usage();
-    return usage.capacity_block_count - usage.free_block_count;
-  }
-  void crash() {
-    driver.commit();
-    ASSERT_EQ(driver.reopen(), StoreStatus::kReady) << driver.get_store().get_error();
-  }
-
-  // Lists every layer, and reads every seventh block.
-  void expect_layers() {
-    for (const auto& [name, expected] : layers) {
-      MemberStore& member = driver.get_member(name.first);
-      Blocks listed;
-      for (const Extent& extent : driver.list_extents(member, {}, name.second)) {
-        if (extent.kind == ExtentKind::kData) listed[extent.first_block] = extent.sequence;
-      }
-      ASSERT_EQ(listed, expected) << "member_id=" << name.first;
-      for (const auto& [block, version] : expected) {
-        if (to_integer(version) % 7 != 0) continue;
-        const BlockInfo info = driver.read_block(member, block, name.second);
-        ASSERT_EQ(info.state, BlockState::kData);
-        ASSERT_EQ(info.checksum, get_content_checksum(to_integer(version), block));
-      }
-    }
-  }
-  void expect_no_leak() {
-    while (!layers.empty()) delete_member(layers.begin()->first.first);
-    driver.commit();
-    driver.run_until_idle();
-    EXPECT_EQ(count_used_blocks(), 0);
-  }
-
-  StoreDriver driver;
-  Random random;
-  std::uint64_t leaf_count;
-  std::uint64_t sequence = 0;
-  std::map<std::pair<std::uint64_t, Sequence>, Blocks> layers;  // By member_id and layer.
-};
 
 std::uint64_t count_pages(const std::vector<std::vector<BlockPointer>>& runs) {
   std::uint64_t page_count = 0;
@@ -143,6 +41,32 @@ TEST(StoreJournalTest, ScatteredWritesShareLeavesAndSurviveACrash) {
   scenario.crash();
   scenario.expect_layers();
   scenario.expect_no_leak();
+}
+
+// Returns how long a checkpoint of 2,000 leaves takes beside no commits.
+Duration measure_checkpoint(bool is_reclaiming) {
+  StoreDriver driver{{1024 * kMebibyte, 1024 * kMebibyte},
+                     {.new_store_id = StoreId{77}, .log_bytes = 64 * kMebibyte}};
+  driver.wait_until_open();
+  MemberStore& witness = driver.create_member(1, MemberRole::kWitness);
+  for (std::uint64_t leaf = 0; leaf < 2000; ++leaf)
+    EXPECT_TRUE(
+        witness.merge(driver.make_write(make_data_extent(leaf + 1, leaf * kLeafEntryCount))));
+  driver.commit();
+  const auto& statistics = driver.get_device().get_statistics();
+  const std::uint64_t block_count = statistics.written_block_count;
+  if (is_reclaiming) driver.get_store().reclaim_space();
+  driver.run_until([&] { return statistics.written_block_count > block_count; });
+  const TimePoint start_time = driver.get_time();
+  driver.run_until([&] { return statistics.written_block_count > block_count + 2000; });
+  return driver.get_time() - start_time;
+}
+
+TEST(StoreJournalTest, CheckpointIsPacedUnlessWritesWaitForIt) {
+  const Duration paced_time = measure_checkpoint(/*is_reclaiming=*/false);
+  EXPECT_GT(paced_time / 1ms, 170);
+  EXPECT_LT(paced_time / 1ms, 250);
+  EXPECT_LT(measure_checkpoint(/*is_reclaiming=*/true) / 1ms, 100);
 }
 
 TEST(StoreJournalTest, LongRunHasConsecutivePagesAndLeaksNone) {
@@ -333,6 +257,17 @@ TEST_F(WaitingForkTest, ManyRepairsHaveTheBaseMergedAtOnce) {
   scenario_.expect_no_leak();
 }
 
+TEST_F(WaitingForkTest, RepairsThatPauseHaveTheBaseMergedInSteps) {
+  MemberStore& member = driver_.get_member(1);
+  while (!member.has_many_waiting_repairs(kLiveLayer) && !HasFailure())
+    scenario_.repair_random_blocks(1, kLiveLayer, 1);
+  driver_.commit();
+  expect_merge_in_steps([&] { return !member.has_many_waiting_repairs(kLiveLayer); });
+  scenario_.crash();
+  scenario_.expect_layers();
+  scenario_.expect_no_leak();
+}
+
 TEST_F(WaitingForkTest, ImportWaitsForAMergeInSteps) {
   Tracked<ImportOperation> import;
   import.member_id = driver_.create_member(2).get_record().member_id;
@@ -341,6 +276,7 @@ TEST_F(WaitingForkTest, ImportWaitsForAMergeInSteps) {
   expect_merge_in_steps([&] { return import.is_complete; });
   scenario_.layers[{2, kLiveLayer}] = scenario_.layers[{1, origin_}];
   scenario_.crash();
+  EXPECT_FALSE(has_waiting_fork(scenario_.read_root()));
   scenario_.expect_layers();
   scenario_.expect_no_leak();
 }

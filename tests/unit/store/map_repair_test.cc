@@ -4,8 +4,10 @@
 
 #include <map>
 
+#include "common/base/checksum.h"
 #include "data_plane/store/format.h"
 #include "simulation/world/map_pages.h"
+#include "unit/store/image_editor.h"
 #include "unit/store/store_driver.h"
 
 namespace keel::store {
@@ -100,8 +102,30 @@ TEST(StoreMapRepairTest, LayersShareEqualCopies) {
     for (std::uint64_t block = 0; block < SharedMapRepair::kBlockCount; block += kChunkBlockCount)
       repair.repair_chunk(layer, block, /*content_seed=*/1);
   }
-  EXPECT_LT(repair.count_added_blocks(), SharedMapRepair::kBlockCount + 64);
+  EXPECT_LT(repair.count_added_blocks(), 64);
   repair.expect_repaired_blocks();
+}
+
+// The live layer still has the corrupt copy, whose sequence and checksum are the same.
+TEST(StoreMapRepairTest, RepairedBlockIsNotReplacedByTheCopyThatItReplaces) {
+  StoreDriver driver{{32 * kMebibyte, 32 * kMebibyte}};
+  driver.wait_until_open();
+  MemberStore& member = driver.create_member(1);
+  ASSERT_TRUE(member.merge(driver.make_write(make_data_extent(1, 0))));
+  member.advance_to_snapshot(make_snapshot_marker(SnapshotId{1}, Sequence{2}));
+  driver.commit();
+  driver.run_until_idle();
+  Block block;
+  for (const std::uint64_t address : driver.get_image().list_written_blocks()) {
+    driver.get_image().read_block(address, block);
+    if (compute_checksum(block) == get_content_checksum(1, 0))
+      driver.get_image().flip_bit(address, 0);
+  }
+  ASSERT_TRUE(member.repair(driver.make_write(make_data_extent(1, 0)), Sequence{2}));
+  driver.commit();
+  driver.run_until_idle();
+  EXPECT_EQ(driver.read_block(member, 0).state, BlockState::kCorrupt);
+  EXPECT_EQ(driver.read_block(member, 0, Sequence{2}).state, BlockState::kData);
 }
 
 TEST(StoreMapRepairTest, EachLayerKeepsItsContentAcrossCrashesAndDeletions) {
@@ -124,9 +148,8 @@ TEST(StoreMapRepairTest, EachLayerKeepsItsContentAcrossCrashesAndDeletions) {
     driver.run_until_idle();
     ASSERT_EQ(driver.reopen(), StoreStatus::kReady);
     repair.expect_repaired_blocks();
-    // Only the old tree remains.
     driver.get_store().delete_member(MemberId{1});
-    EXPECT_LE(repair.count_added_blocks(), 0);
+    EXPECT_LT(repair.count_added_blocks(), -std::int64_t{SharedMapRepair::kBlockCount});
   }
 }
 
