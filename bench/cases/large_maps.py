@@ -72,7 +72,14 @@ def age_stores(arguments: argparse.Namespace, directory: Path, cpu_plan: CpuPlan
                             "--directory", directory], stdout=subprocess.DEVNULL, check=True)
 
 
-def summarize_misses(phase: Json, node_samples: list[list[Sample]]) -> Json:
-    read_rate, miss_rate = (sum(compute_rates(phase, node_samples, f"keel_shard_{name}_total"))
-                            for name in ("reads", "map_misses"))
-    return {"misses_per_read": round(miss_rate / read_rate, 3) if read_rate else None}
+def summarize_stores(phase: Json, node_samples: list[list[Sample]]) -> Json:
+    """Returns the highest utilization, the map misses and the longest scrub pass of `phase`."""
+    read_rates, miss_rates, scrub_rates, utilizations = (
+        compute_rates(phase, node_samples, f"keel_shard_{name}_total")
+        for name in ("reads", "map_misses", "scrubbed_bytes", "work_seconds"))
+    used_bytes = max(samples[-1].values["keel_shard_used_bytes"] for samples in node_samples)
+    scrub_rate = min(scrub_rates, default=0)
+    return {"utilization": round(max(utilizations, default=0), 2),
+            "misses_per_read":
+            round(sum(miss_rates) / sum(read_rates), 3) if any(read_rates) else None,
+            "scrub_pass_days": round(used_bytes / scrub_rate / 86400, 2) if scrub_rate else None}

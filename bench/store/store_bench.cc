@@ -17,9 +17,11 @@ struct Arguments {
   std::uint64_t member_count = 64;
   double fullness = 0.6;
   std::uint64_t cache_mib = 0;
+  std::string profile = "nvme";
   double warm_up_writes_per_leaf = 10;
   std::uint64_t request_count = 500'000;
-  std::vector<std::string> parts{"reads", "writes", "restart", "sequential", "snapshots", "list"};
+  std::vector<std::string> parts{"reads",  "writes",    "restart", "sequential",
+                                 "booked", "snapshots", "list"};
 };
 
 double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
@@ -53,7 +55,7 @@ class Benchmark {
         device_block_count_(static_cast<std::uint64_t>(
             static_cast<double>(leaf_count_ * store::kLeafEntryCount) / arguments.fullness)),
         runner_(arguments.member_count, leaf_count_ / arguments.member_count, device_block_count_,
-                make_options(arguments)) {}
+                make_options(arguments), make_profile(arguments)) {}
 
   void run_parts() {
     fmt::print("{:<58}{:>12}  {}\n", fmt::format("With {} GiB of data", arguments_.data_gib),
@@ -67,6 +69,7 @@ class Benchmark {
       if (part == "restart") measure_restart("");
       if (part == "list") measure_listing();
       if (part == "sequential") measure_sequential_writes();
+      if (part == "booked") measure_booked_load();
       if (part == "snapshots") measure_snapshots();
     }
   }
@@ -77,6 +80,12 @@ class Benchmark {
     if (arguments.cache_mib > 0) options.map_cache_bytes = arguments.cache_mib << 20;
     if (arguments.cache_mib == 0) options.map_cache_bytes_max = UINT64_MAX;
     return options;
+  }
+
+  static media::DeviceProfile make_profile(const Arguments& arguments) {
+    media::DeviceProfile profile = media::kNvmeProfile;
+    if (arguments.profile == "flash") profile.flash.emplace();
+    return profile;
   }
 
   void print_estimates() const {
@@ -110,11 +119,15 @@ class Benchmark {
       const bool is_uniform = pattern == Pattern::kUniform;
       runner_.run_load(
           {.pattern = pattern, .depth = 32, .request_count = (is_uniform ? 1 : 4) * leaf_count_});
+      const std::uint64_t miss_count = runner_.get_store().get_map_miss_count();
       const Measurement result = runner_.run_load(
           {.pattern = pattern, .depth = 32, .request_count = arguments_.request_count});
-      print_figure(fmt::format("Device reads for a read, {}", is_uniform ? "uniform" : "Zipf 0.99"),
-                   divide(result.counters.read_request_count, result.request_count),
-                   is_uniform ? "1.75" : "1.45");
+      print_figure(
+          fmt::format("Device reads for a read, {}", is_uniform ? "uniform" : "Zipf 0.99"),
+          1 + divide(runner_.get_store().get_map_miss_count() - miss_count, result.request_count),
+          is_uniform ? "1.75" : "1.45");
+      print_figure("  With those of the merges of earlier writes",
+                   divide(result.counters.read_request_count, result.request_count));
       if (is_uniform) print_figure("CPU time of a read, us", get_cpu_microseconds(result), "1.5");
     }
   }
@@ -135,8 +148,14 @@ class Benchmark {
 
   void measure_restart(std::string_view suffix) {
     runner_.run_load({.is_write = true, .batch_size = 32, .depth = 128, .request_count = 30'000});
+    // With the blocks that only snapshots have.
+    std::uint64_t block_count = 0;
+    for (std::uint64_t index = 0; index < arguments_.member_count; ++index)
+      block_count += runner_.get_member(index).get_allocated_block_count();
+    const std::uint64_t data_mib =
+        suffix.empty() ? leaf_count_ : block_count / store::kLeafEntryCount;
     print_figure(fmt::format("Memory, MiB for each TiB{}", suffix),
-                 divide(runner_.crash(), leaf_count_), "1024");
+                 divide(runner_.crash(), data_mib), "1024");
     const Measurement result = runner_.measure([&] {
       runner_.open();
       return 1;
@@ -148,21 +167,25 @@ class Benchmark {
   void measure_listing() {
     const Sequence after_sequence = runner_.get_last_sequence(0);
     write_batches(arguments_.request_count);
-    print_figure("Scattered changes listed a second: recent ones", list_changes(after_sequence),
-                 "200000");
+    print_figure("Scattered changes listed a second: recent ones",
+                 get_rate(list_changes(after_sequence)), "200000");
     runner_.get_store().reclaim_space();
     runner_.run_until_idle();
-    print_figure("  Once all are merged into their leaves", list_changes(after_sequence), "200000");
+    const Measurement merged = list_changes(after_sequence);
+    print_figure("  Once all are merged into their leaves", get_rate(merged), "200000");
+    print_figure("  Device reads for such a change",
+                 divide(merged.counters.read_request_count, merged.request_count));
+    print_figure("  CPU time of such a change, us", get_cpu_microseconds(merged));
   }
 
-  double list_changes(Sequence after_sequence) {
+  Measurement list_changes(Sequence after_sequence) {
     struct Listing : store::ListOperation {
       void on_completion() override { is_complete = true; }
       bool is_complete = false;
     } listing;
     listing.after_sequence = after_sequence;
     listing.end_block = kStripeBlockCountMax;
-    return get_rate(runner_.measure([&] {
+    return runner_.measure([&] {
       std::uint64_t extent_count = 0;
       for (; listing.first_block < listing.end_block; listing.first_block = listing.next_block) {
         runner_.get_member(0).list(listing);
@@ -170,7 +193,7 @@ class Benchmark {
         extent_count += listing.extents.size();
       }
       return extent_count;
-    }));
+    });
   }
 
   void measure_sequential_writes() {
@@ -187,13 +210,18 @@ class Benchmark {
                  divide(16 * result.counters.write_request_count, result.request_count), "32");
   }
 
-  void measure_lone_reads(std::string_view name) {
-    std::vector<Duration> latencies(20'000);
-    for (Duration& latency : latencies)
-      latency = runner_.run_load({.request_count = 1}).elapsed_time;
+  // The rates of one of four fully booked flash shards at 30% reads, while another is down.
+  void print_booked_p99(std::string_view name, double witness_share, Duration duration) {
+    std::vector<Duration> latencies = runner_.run_mixed_load({1600, 7500, witness_share, duration});
     const auto p99 = latencies.end() - std::ssize(latencies) / 100;
     std::ranges::nth_element(latencies, p99);
-    print_figure(name, 1e6 * to_seconds(*p99));
+    print_figure(name, 1e6 * to_seconds(*p99), "1000");
+  }
+
+  void measure_booked_load() {
+    runner_.run_mixed_load({1600, 7500, 0, 10s});
+    print_booked_p99("p99 of reads beside 7,500 lone writes a second, us", 0, 30s);
+    print_booked_p99("  If a quarter of those go to witnesses", 0.25, 30s);
   }
 
   void measure_snapshots() {
@@ -211,10 +239,10 @@ class Benchmark {
     print_figure("  After 4 writes for each MiB", get_blocks_per_write(lone), "2.4");
     print_figure("  Its CPU time, us", get_cpu_microseconds(lone));
     measure_restart(", with snapshots");
-    measure_lone_reads("p99 of lone reads, us");
+    print_booked_p99("p99 of reads beside lone writes, with snapshots, us", 0, 10s);
     for (std::uint64_t index = 0; index < arguments_.member_count; ++index)
       runner_.get_member(index).set_retention({.last_snapshot_id = SnapshotId{1}});
-    measure_lone_reads("  While all snapshots are deleted");
+    print_booked_p99("  While all snapshots are deleted", 0, 10s);
     const Measurement result = runner_.measure([&] {
       const std::uint64_t free_count = runner_.get_store().get_usage().free_block_count;
       runner_.run_until_idle();
@@ -233,13 +261,14 @@ class Benchmark {
 
 int run_benchmark(int argument_count, char** argument_values) {
   Arguments arguments;
-  CLI::App application("Measures the store alone on an aged device with the profile nvme");
+  CLI::App application("Measures the store alone on an aged device with a device profile");
   application.option_defaults()->always_capture_default();
   application.add_option("--data-gib", arguments.data_gib)->check(CLI::Range(1, 15'000));
   application.add_option("--members", arguments.member_count)->check(CLI::Range(1, 1024));
   application.add_option("--fullness", arguments.fullness, "The data's share of the device")
       ->check(CLI::Range(0.01, 0.95));
   application.add_option("--cache-mib", arguments.cache_mib, "The map cache; 0 is the default");
+  application.add_option("--profile", arguments.profile)->check(CLI::IsMember({"nvme", "flash"}));
   application.add_option("--warm-up", arguments.warm_up_writes_per_leaf,
                          "Uniform writes for each MiB of data that precede all measurements");
   application.add_option("--requests", arguments.request_count, "Of one measurement");

@@ -4,6 +4,7 @@
 #include <functional>
 #include <random>
 
+#include "data_plane/media/device_profile.h"
 #include "data_plane/store/store.h"
 #include "metadata_device.h"
 
@@ -23,6 +24,14 @@ struct Load {
   bool ends_with_checkpoint = false;
 };
 
+// An open loop of uniform, lone requests, as on a booked shard.
+struct MixedLoad {
+  double read_rate = 0;  // In requests a second.
+  double write_rate = 0;
+  double witness_share = 0;  // Of the writes. They go to a new witness for every third member.
+  Duration duration{};
+};
+
 struct Measurement {
   DeviceCounters counters;
   std::uint64_t request_count = 0;
@@ -30,13 +39,14 @@ struct Measurement {
   Duration cpu_time{};
 };
 
-// Runs a store on a MetadataImage with the profile `nvme`. Its clock advances by the measured CPU
+// Runs a store on a MetadataImage with a device profile. Its clock advances by the measured CPU
 // time of everything but the image, and skips idle time. Methods throw if the store fails or hangs,
 // or if a read returns a wrong block.
 class StoreRunner {
  public:
   StoreRunner(std::uint64_t member_count, std::uint64_t member_leaf_count,
-              std::uint64_t device_block_count, const store::StoreOptions& options);
+              std::uint64_t device_block_count, const store::StoreOptions& options,
+              const media::DeviceProfile& profile);
 
   store::Store& get_store() { return *store_; }
   store::MemberStore& get_member(std::uint64_t index) {
@@ -48,6 +58,8 @@ class StoreRunner {
   // `action` returns its request count.
   Measurement measure(const std::function<std::uint64_t()>& action);
   Measurement run_load(const Load& load);
+  // Returns the latencies of the reads.
+  std::vector<Duration> run_mixed_load(const MixedLoad& load);
   // Destroys the store without a checkpoint. Returns the heap bytes that this frees.
   std::uint64_t crash();
   void open();
@@ -58,11 +70,14 @@ class StoreRunner {
   struct Read;
 
   std::uint64_t draw_block(const Load& load);
-  bool submit_write(std::uint64_t member_index, std::uint64_t block, std::uint32_t block_count);
+  void submit_read(Read& read, const Load& load);
+  void submit_write(std::uint64_t member_index, std::uint64_t block, std::uint32_t block_count);
 
+  std::uint64_t member_count_;  // Without the witnesses.
   std::uint64_t member_block_count_;
   std::vector<std::uint64_t> sequences_;  // The last of each member.
   store::StoreOptions options_;
+  media::DeviceProfile profile_;
   MetadataImage image_;
   std::unique_ptr<BufferPool> buffer_pool_;
   std::unique_ptr<store::Store> store_;
@@ -72,6 +87,7 @@ class StoreRunner {
   std::uint64_t next_block_ = 0;
   TimePoint now_{10s};
   std::chrono::steady_clock::time_point step_time_;
+  Duration step_time_max_ = Duration::max();  // By which one step advances the clock.
   Duration cpu_time_{};
   Duration timer_time_{};
 };
