@@ -9,7 +9,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import harness
-from harness import CpuPlan, Figure
+from cases import node_samples
+from harness import CpuPlan, Figure, Json
 from runners.keel_runner import LIMIT_BANDWIDTH, LIMIT_IOPS, run_keel, stop_agent
 
 NODE_COUNT = 8
@@ -61,8 +62,8 @@ class LargeVolume:
         self.config_path.write_text(harness.format_toml(self.config | cores))
         self.run_keel("dev", "start", "agent", f"--directory={self.directory}")
 
-    def run_guest(self, load: Load) -> list[float]:
-        """Returns the rates of reads and of writes."""
+    def run_guest(self, load: Load) -> list[Json]:
+        """Returns the phases of reads and of writes, with the figure of each as "value"."""
         cpus = self.cpu_plan.workers or self.cpu_plan.cluster[:2]
         self.run_keel("volume", "create", "large", f"--size={WORKING_SET}",
                       f"--stripes={STRIPE_COUNT}", f"--limit-iops={LIMIT_IOPS}",
@@ -76,9 +77,11 @@ class LargeVolume:
              *(["--sequential"] if load.is_sequential else [])], text=True)
         self.run_keel("volume", "detach", "large")
         self.run_keel("volume", "delete", "large")
-        return [load.convert_rate(float(line)) for line in output.split()]
+        return [{"start_boot_seconds": float(start), "duration_seconds": self.arguments.seconds,
+                 "value": load.convert_rate(float(rate))}
+                for start, rate in map(str.split, output.splitlines())]
 
-    def run_bench(self, load: Load, interface: str) -> list[float]:
+    def run_bench(self, load: Load, interface: str) -> list[Json]:
         """Like run_guest, with one worker of `keel bench`."""
         scenario = self.directory / "scenario.toml"
         scenario.write_text(harness.format_toml({
@@ -93,22 +96,33 @@ class LargeVolume:
         cpu_plan = dataclasses.replace(self.cpu_plan, workers=self.cpu_plan.workers[:1])
         report = harness.run_bench(self.arguments, self.directory, cpu_plan, scenario,
                                    [f"--interface={interface}"])
-        totals = [phase["total"] for phase in report["phases"]]
-        return [load.convert_rate(total["iops"]) if load.targets else total["latency"]["p50_us"]
-                for total in totals]
+        return [phase | {"value": load.convert_rate(phase["total"]["iops"]) if load.targets
+                         else phase["total"]["latency"]["p50_us"]} for phase in report["phases"]]
 
-    def measure_load(self, load: Load, interface: str, core_count: int) -> list[float]:
+    def measure_load(self, load: Load, interface: str, core_count: int) -> list[Json]:
+        """Adds the utilization of each agent core and of the busiest shard to the phases."""
         self.restart_agent(core_count)
         is_guest = interface == "vhost" and load.targets is not None
-        return self.run_guest(load) if is_guest else self.run_bench(load, interface)
+        cpus = self.cpu_plan.control
+        with (node_samples.sample_nodes(self.directory, cpus) as shards,
+              node_samples.sample_nodes(self.directory, cpus, "agent/*.toml",
+                                        node_samples.fetch_agent_sample) as agents):
+            phases = self.run_guest(load) if is_guest else self.run_bench(load, interface)
+        for phase in phases:
+            phase["cores"] = [rate for index in range(core_count)
+                              for rate in node_samples.compute_rates(phase, agents, f"core-{index}")]
+            phase["shard"] = max(
+                node_samples.compute_rates(phase, shards, "keel_shard_work_seconds_total"),
+                default=0)
+        return phases
 
     def compare_core_counts(self, load: Load, interface: str) -> Iterator[Figure]:
         rounds = [[self.measure_load(load, interface, count) for count in (1, AGENT_CORE_COUNT)]
                   for _ in range(self.arguments.rounds)]
         for index, operation in enumerate(["reads", "writes"]):
             label = f"large {load.name} {operation}, {interface}"
-            single = [runs[0][index] for runs in rounds]
-            spread = [runs[1][index] for runs in rounds]
+            single = [runs[0][index]["value"] for runs in rounds]
+            spread = [runs[1][index]["value"] for runs in rounds]
             yield harness.summarize_rounds(label, f"one core, {load.unit}", single)
             name = f"{AGENT_CORE_COUNT} cores, {load.unit}"
             if load.targets is None:
@@ -118,6 +132,9 @@ class LargeVolume:
             yield harness.summarize_rounds(label, name, spread, minimum=target)
             yield Figure(label, f"limit: {AGENT_CORE_COUNT} times one core",
                          AGENT_CORE_COUNT * statistics.median(single))
+            last_phase = rounds[-1][1][index]
+            cores = " ".join(f"{100 * share:.0f}" for share in last_phase["cores"])
+            yield Figure(label, f"busy %: cores {cores}; shard", 100 * last_phase["shard"])
 
 
 def run_case(arguments: argparse.Namespace) -> Iterator[Figure]:

@@ -8,7 +8,7 @@ import threading
 import time
 import tomllib
 import urllib.request
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from harness import Json
@@ -22,14 +22,27 @@ class Sample:
     values: dict[str, float]  # By the metric's name, summed over its labels.
 
 
-def fetch_sample(url: str) -> Sample | None:
-    """Returns None while the shard does not serve."""
+def fetch_metrics(url: str) -> str:
+    """Returns an empty text while the daemon does not answer."""
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
         with opener.open(url, timeout=SAMPLE_INTERVAL_SECONDS) as response:
-            text = response.read().decode()
+            return str(response.read().decode())
     except OSError:
-        return None
+        return ""
+
+
+def fetch_agent_sample(url: str) -> Sample | None:
+    """Returns the work time of each core, under the name "core-N"."""
+    cores = re.findall(r'(?m)^keel_agent_work_seconds_total\{core="(\d+)"\} (\S+)$',
+                       fetch_metrics(url))
+    values = {f"core-{index}": float(seconds) for index, seconds in cores}
+    return Sample(time.clock_gettime(time.CLOCK_BOOTTIME), values) if values else None
+
+
+def fetch_sample(url: str) -> Sample | None:
+    """Returns None while the shard does not serve."""
+    text = fetch_metrics(url)
     values: dict[str, float] = {}
     for name, value in re.findall(r"(?m)^(keel_\w+)\{.*\} (\S+)$", text):
         values[name] = values.get(name, 0) + float(value)
@@ -40,10 +53,12 @@ def fetch_sample(url: str) -> Sample | None:
 
 
 @contextlib.contextmanager
-def sample_nodes(directory: Path, cpus: Sequence[int]) -> Iterator[list[list[Sample]]]:
+def sample_nodes(
+        directory: Path, cpus: Sequence[int], config_pattern: str = "node-*/config.toml",
+        fetch: Callable[[str], Sample | None] = fetch_sample) -> Iterator[list[list[Sample]]]:
     """Yields each node's samples, to which a thread on `cpus` appends until the context ends."""
     urls = [f"http://{tomllib.loads(path.read_text())['metrics_listen']}/metrics"
-            for path in directory.glob("node-*/config.toml")]
+            for path in directory.glob(config_pattern)]
     node_samples: list[list[Sample]] = [[] for _ in urls]
     stop_event = threading.Event()
 
@@ -51,7 +66,7 @@ def sample_nodes(directory: Path, cpus: Sequence[int]) -> Iterator[list[list[Sam
         os.sched_setaffinity(0, cpus)
         while not stop_event.wait(SAMPLE_INTERVAL_SECONDS):
             for url, samples in zip(urls, node_samples):
-                if sample := fetch_sample(url):
+                if sample := fetch(url):
                     samples.append(sample)
 
     thread = threading.Thread(target=collect_samples)

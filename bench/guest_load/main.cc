@@ -2,7 +2,8 @@
 // A worker of `keel bench` has whole volumes, and is slower than a volume on several cores.
 //
 // Each thread has its own part of the working set, keeps its data in the guest's memory, and checks
-// every byte that it reads. The program prints the requests a second of each phase, one in a line.
+// every byte that it reads. The program prints a line for each phase: its start on CLOCK_BOOTTIME
+// in seconds, and its requests a second.
 
 #include <absl/random/distributions.h>
 #include <fmt/format.h>
@@ -208,7 +209,8 @@ void run_phases(const Options& options) {
     const std::uint64_t count = run_threads(options, loads, [&](QueueLoad& load) {
       return load.run_phase(read_share, start, start + to_duration(options.seconds));
     });
-    fmt::print("{:.0f}\n", static_cast<double>(count) / options.seconds);
+    fmt::print("{:.3f} {:.0f}\n", start.time_since_epoch() / 1.0s,
+               static_cast<double>(count) / options.seconds);
   }
   run_threads(options, loads, [](QueueLoad& load) { return load.access_all(Operation::kRead); });
 }

@@ -44,7 +44,9 @@ bool CoreGroup::run_calls(std::uint32_t core_index) {
   return true;
 }
 
-void CoreGroup::publish_load(std::uint32_t core_index, Load load, TimePoint now) {
+void CoreGroup::publish_load(std::uint32_t core_index, Load load, Duration work_time,
+                             TimePoint now) {
+  cores_[core_index].work_time = get_work_time(core_index) + work_time;
   cores_[core_index].load = load;
   cores_[core_index].load_time = now;
 }

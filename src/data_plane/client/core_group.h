@@ -54,7 +54,9 @@ class CoreGroup {
   // Only the thread of that core may call it. Returns whether it had calls.
   bool run_calls(std::uint32_t core_index);
 
-  void publish_load(std::uint32_t core_index, Load load, TimePoint now);
+  void publish_load(std::uint32_t core_index, Load load, Duration work_time, TimePoint now);
+  // Returns the sum of the published `work_time`.
+  Duration get_work_time(std::uint32_t core_index) const { return cores_[core_index].work_time; }
   // A core that has not published recently is blocked, and has no load.
   Load get_load(std::uint32_t core_index, TimePoint now) const;
 
@@ -86,6 +88,7 @@ class CoreGroup {
     std::vector<Call> calls;
     std::atomic<Load> load;
     std::atomic<TimePoint> load_time;
+    std::atomic<Duration> work_time;
     std::atomic<std::uint32_t> claim_count{0};
   };
 

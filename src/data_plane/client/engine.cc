@@ -70,9 +70,8 @@ class PollingEngine final : public Engine {
     busy_time_ += now - std::min(busy_poll_time_, now);
     if (now < load_start_time_ + CoreGroup::kLoadInterval) return;
     const std::chrono::duration<float> length = now - std::exchange(load_start_time_, now);
-    context_.core_group->publish_load(context_.core_index,
-                                      {.utilization = std::exchange(busy_time_, {}) / length,
-                                       .own_share = std::exchange(context_.own_cost, {}) / length},
+    const CoreGroup::Load load{busy_time_ / length, std::exchange(context_.own_cost, {}) / length};
+    context_.core_group->publish_load(context_.core_index, load, std::exchange(busy_time_, {}),
                                       now);
   }
 

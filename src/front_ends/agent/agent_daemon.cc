@@ -25,7 +25,7 @@ struct AgentDaemon::Components {
         metrics_server(config.metrics_config,
                        [this](metrics::MetricSet& metrics) {
                          add_agent_metrics(metrics, manager.sample_volumes(),
-                                           manager.sample_networks());
+                                           manager.sample_cores());
                        }),
         control_server(config.control_socket, config.controller_access, config.name, manager) {}
 

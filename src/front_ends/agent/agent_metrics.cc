@@ -55,7 +55,7 @@ void add_volume_metrics(MetricSet& metrics, const VolumeSample& volume) {
 }  // namespace
 
 void add_agent_metrics(MetricSet& metrics, std::span<const VolumeSample> volumes,
-                       std::span<const rpc::Statistics> networks) {
+                       std::span<const CoreSample> cores) {
   using enum AttachmentState;
   const auto get_state = [](const VolumeSample& volume) { return volume.info.state; };
   for (const AttachmentState state : {kAttaching, kAttached, kFenced, kStandby}) {
@@ -70,9 +70,12 @@ void add_agent_metrics(MetricSet& metrics, std::span<const VolumeSample> volumes
   }
   metrics.add_gauge("keel_agent_helper_cores", "Cores that run stripes for another core's volume.",
                     helper_count);
-  for (std::size_t index = 0; index < networks.size(); ++index)
-    add_network_metrics(metrics, networks[index],
-                        {{"core", std::to_string(index)}, {"role", "client"}});
+  for (std::size_t index = 0; index < cores.size(); ++index) {
+    const Labels labels{{"core", std::to_string(index)}};
+    metrics.add_counter("keel_agent_work_seconds_total", "The time in which a core had work.",
+                        cores[index].work_time / 1.0s, labels);
+    add_network_metrics(metrics, cores[index].network, add_label(labels, "role", "client"));
+  }
 }
 
 }  // namespace keel::agent

@@ -11,6 +11,6 @@ namespace keel::agent {
 // Adds a fixed number of series for each attached volume and each core. docs/reference/metrics.md
 // lists them.
 void add_agent_metrics(metrics::MetricSet& metrics, std::span<const VolumeSample> volumes,
-                       std::span<const rpc::Statistics> networks);
+                       std::span<const CoreSample> cores);
 
 }  // namespace keel::agent

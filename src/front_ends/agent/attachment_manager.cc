@@ -370,11 +370,13 @@ std::vector<VolumeSample> AttachmentManager::sample_volumes() const {
   return samples;
 }
 
-std::vector<rpc::Statistics> AttachmentManager::sample_networks() const {
-  std::vector<rpc::Statistics> samples;
-  for (const auto& core : cores_)
+std::vector<CoreSample> AttachmentManager::sample_cores() const {
+  std::vector<CoreSample> samples;
+  for (const auto& core : cores_) {
     samples.push_back(
-        core->run_function([&] { return core->get_engine().get_network_statistics(); }));
+        {core->run_function([&] { return core->get_engine().get_network_statistics(); }),
+         core->get_work_time()});
+  }
   return samples;
 }
 

@@ -41,7 +41,7 @@ class AttachmentManager {
   std::optional<AttachmentInfo> look_up_attachment(const VolumeName& volume_name);
   std::vector<AttachmentInfo> list_attachments() const;
   std::vector<VolumeSample> sample_volumes() const;
-  std::vector<rpc::Statistics> sample_networks() const;  // By core.
+  std::vector<CoreSample> sample_cores() const;  // By core.
 
   std::optional<tls::ExportAccess> find_export_access(const std::string& identity) const;
 

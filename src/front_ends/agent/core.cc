@@ -14,13 +14,13 @@ Core::Core(std::uint32_t index, std::optional<unsigned> cpu,
     : index_(index),
       reactor_({.is_spinning = cpu.has_value()}),
       group_(std::move(group)),
-      engine_(client::create_engine(
-          reactor_, {.random_seed = absl::Uniform<std::uint64_t>(absl::BitGen{}),
-                     .ping_timeout = ping_timeout,
-                     .on_version_mismatch = api::log_version_mismatch,
-                     .core_group = group_->get_core_count() > 1 ? group_.get() : nullptr,
-                     .core_index = index,
-                     .wake = [this] { reactor_.wake(); }})) {
+      engine_(client::create_engine(reactor_,
+                                    {.random_seed = absl::Uniform<std::uint64_t>(absl::BitGen{}),
+                                     .ping_timeout = ping_timeout,
+                                     .on_version_mismatch = api::log_version_mismatch,
+                                     .core_group = group_.get(),
+                                     .core_index = index,
+                                     .wake = [this] { reactor_.wake(); }})) {
   reactor_.add_poller(*engine_);
   reactor_.add_poller(queue_poller_);
   thread_ = reactor::start_thread(fmt::format("agent-{}", index), cpu, [this, cpu] {

@@ -24,6 +24,7 @@ class Core {
   ~Core();
 
   std::uint32_t get_index() const { return index_; }
+  Duration get_work_time() const { return group_->get_work_time(index_); }
 
   // Runs `function` on the core's thread, and returns its result or throws its exception.
   template <typename Function>

@@ -13,4 +13,9 @@ struct VolumeSample {
   leases::ActivityHistory activity;
 };
 
+struct CoreSample {
+  rpc::Statistics network;
+  Duration work_time{};
+};
+
 }  // namespace keel::agent
