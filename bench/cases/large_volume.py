@@ -56,9 +56,9 @@ class LargeVolume:
 
     def restart_agent(self, core_count: int) -> None:
         stop_agent(self.arguments, self.directory)
-        cores = ({"cpus": harness.format_cpu_list(
-                     harness.parse_cpu_list(self.config["cpus"])[:core_count])}
-                 if "cpus" in self.config else {"core_count": core_count})
+        cores: Json = ({"cpus": harness.format_cpu_list(
+                           harness.parse_cpu_list(self.config["cpus"])[:core_count])}
+                       if "cpus" in self.config else {"core_count": core_count})
         self.config_path.write_text(harness.format_toml(self.config | cores))
         self.run_keel("dev", "start", "agent", f"--directory={self.directory}")
 
@@ -127,11 +127,11 @@ class LargeVolume:
             name = f"{AGENT_CORE_COUNT} cores, {load.unit}"
             if load.targets is None:
                 yield harness.summarize_rounds(label, name, spread, maximum=max(single))
-                continue
-            target = load.targets[index] * (NVME_TARGET_SHARE if interface == "nvme" else 1)
-            yield harness.summarize_rounds(label, name, spread, minimum=target)
-            yield Figure(label, f"limit: {AGENT_CORE_COUNT} times one core",
-                         AGENT_CORE_COUNT * statistics.median(single))
+            else:
+                target = load.targets[index] * (NVME_TARGET_SHARE if interface == "nvme" else 1)
+                yield harness.summarize_rounds(label, name, spread, minimum=target)
+                yield Figure(label, f"limit: {AGENT_CORE_COUNT} times one core",
+                             AGENT_CORE_COUNT * statistics.median(single))
             last_phase = rounds[-1][1][index]
             cores = " ".join(f"{100 * share:.0f}" for share in last_phase["cores"])
             yield Figure(label, f"busy %: cores {cores}; shard", 100 * last_phase["shard"])

@@ -15,6 +15,8 @@ constexpr double kKeptDemandMin = kLargeDemand / 4;
 constexpr double kSaturatedUtilization = 0.85;
 // It gives some up when fewer cores would have had this utilization for kShrinkDelay.
 constexpr double kTargetUtilization = 0.6;
+// It gives up the last one below this sum, which is more than the home alone would have.
+constexpr double kSingleCoreUtilization = 0.8;
 constexpr Duration kShrinkDelay = 200ms;
 
 // A core is idle while its own volumes take less than the first share of it, which is 5,000 reads a
@@ -29,9 +31,9 @@ constexpr Duration kPauseTimeout = 50ms;
 constexpr Duration kPausePollInterval = 50us;
 constexpr Duration kMoveRetryDelayMax = 2s;
 
-// With one helper that is not booked, the home keeps every third stripe. With more, the export and
-// the pipeline are enough for it.
-constexpr std::uint32_t kHomeStripeInterval = 3;
+// The home's stripes change after this many intervals, if the busiest core gains this much.
+constexpr unsigned kBalanceSampleCount = 5;
+constexpr double kBalanceGainMin = 0.07;
 
 }  // namespace
 
@@ -48,6 +50,7 @@ void CoreBalancer::set_booked_helpers(std::span<const std::uint32_t> core_indexe
   helpers_.assign(core_indexes.begin(), core_indexes.end());
   booked_count_ = helpers_.size();
   for (const std::uint32_t core_index : helpers_) context_.core_group->add_claim(core_index);
+  home_stripe_count_ = sample_count_ = 0;
   move_time_ = {};
   move_retry_delay_ = {};
   if (place_stripes() && !interval_timer_.is_linked()) start_interval();
@@ -71,9 +74,16 @@ void CoreBalancer::start_interval() {
 
 void CoreBalancer::finish_interval() {
   const double demand = 1.0 * interval_cost_ / (context_.timers.get_time() - interval_start_);
+  const std::size_t previous_count = helpers_.size();
   set_large(demand >= kLargeDemand || helpers_.size() > booked_count_);
   release_contended_helpers();
   set_helper_count(choose_helper_count(demand));
+  if (helpers_.size() == previous_count && list_misplaced_stripes().empty()) {
+    balance_home();
+  } else {
+    sample_count_ = 0;
+    if (helpers_.size() != previous_count) home_stripe_count_ = 0;
+  }
   if (place_stripes() || is_large_) start_interval();
 }
 
@@ -104,7 +114,7 @@ std::size_t CoreBalancer::choose_helper_count(double demand) {
   const TimePoint now = context_.timers.get_time();
   const double home_utilization = group.get_load(context_.core_index, now).utilization;
   double helper_utilization = 0;
-  double utilization_max = helpers_.size() < 2 ? home_utilization : 0;
+  double utilization_max = helpers_.empty() || home_stripe_count_ > 0 ? home_utilization : 0;
   for (const std::uint32_t core_index : helpers_) {
     const double utilization = group.get_load(core_index, now).utilization;
     helper_utilization += utilization;
@@ -112,7 +122,7 @@ std::size_t CoreBalancer::choose_helper_count(double demand) {
   }
 
   std::size_t needed_count = std::ceil(helper_utilization / kTargetUtilization);
-  if (demand < kKeptDemandMin || home_utilization + helper_utilization < kTargetUtilization)
+  if (demand < kKeptDemandMin || home_utilization + helper_utilization < kSingleCoreUtilization)
     needed_count = 0;
   shrink_time_ =
       needed_count < helpers_.size() ? std::min(shrink_time_, now + kShrinkDelay) : kNever;
@@ -130,6 +140,34 @@ std::size_t CoreBalancer::choose_helper_count(double demand) {
   return std::min<std::size_t>({count, fair_count, stripes_.get_layout().stripe_count});
 }
 
+// A home has no booking for the stripes of a volume with booked helpers.
+void CoreBalancer::balance_home() {
+  if (helpers_.empty() || booked_count_ > 0) return;
+  const auto get_utilization = [this](std::uint32_t core_index) {
+    return context_.core_group->get_load(core_index, context_.timers.get_time()).utilization;
+  };
+  if (sample_count_++ == 0) home_utilization_sum_ = helper_utilization_sum_ = 0;
+  home_utilization_sum_ += get_utilization(context_.core_index);
+  for (const std::uint32_t core_index : helpers_)
+    helper_utilization_sum_ += get_utilization(core_index);
+  if (sample_count_ < kBalanceSampleCount) return;
+  sample_count_ = 0;
+
+  const std::uint32_t stripe_count = stripes_.get_layout().stripe_count;
+  const double stripe_load = helper_utilization_sum_ / (stripe_count - home_stripe_count_);
+  const double export_load = home_utilization_sum_ - home_stripe_count_ * stripe_load;
+  const auto predict_highest_load = [&](std::uint32_t count) {
+    return std::max(export_load + count * stripe_load,
+                    divide_rounding_up(stripe_count - count, helpers_.size()) * stripe_load);
+  };
+  std::uint32_t best_count = 0;
+  for (std::uint32_t count = 1; count + helpers_.size() <= stripe_count; ++count)
+    if (predict_highest_load(count) < predict_highest_load(best_count)) best_count = count;
+  if (predict_highest_load(best_count) <
+      (1 - kBalanceGainMin) * predict_highest_load(home_stripe_count_))
+    home_stripe_count_ = best_count;
+}
+
 void CoreBalancer::set_helper_count(std::size_t helper_count) {
   CoreGroup* const group = context_.core_group;
   for (; helpers_.size() > std::max(helper_count, booked_count_); helpers_.pop_back())
@@ -145,10 +183,12 @@ void CoreBalancer::set_helper_count(std::size_t helper_count) {
 }
 
 std::vector<std::uint32_t> CoreBalancer::assign_stripes() const {
-  std::vector<std::uint32_t> core_indexes(stripes_.get_layout().stripe_count, context_.core_index);
-  for (std::uint32_t index = 0; index < core_indexes.size() && !helpers_.empty(); ++index)
-    if (helpers_.size() > 1 || booked_count_ > 0 || (index + 1) % kHomeStripeInterval != 0)
-      core_indexes[index] = helpers_[index % helpers_.size()];
+  const std::uint32_t stripe_count = stripes_.get_layout().stripe_count;
+  std::vector<std::uint32_t> core_indexes(stripe_count, context_.core_index);
+  // The home's stripes are evenly spaced, so that a sequential load reaches all cores at once.
+  for (std::uint32_t index = 0, count = 0; index < stripe_count && !helpers_.empty(); ++index)
+    if (index * home_stripe_count_ % stripe_count >= home_stripe_count_)
+      core_indexes[index] = helpers_[count++ % helpers_.size()];
   return core_indexes;
 }
 

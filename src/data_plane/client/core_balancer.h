@@ -30,6 +30,8 @@ class CoreBalancer {
   // `demand` is the volume's estimated cost in the last interval, in cores.
   std::size_t choose_helper_count(double demand);
   void release_contended_helpers();
+  // Gives the home as many stripes as it has time for beside the export and the pipeline.
+  void balance_home();
   // Claims or releases helpers. It keeps the booked ones, and takes only idle cores.
   void set_helper_count(std::size_t helper_count);
   // Returns the core of each stripe.
@@ -46,6 +48,11 @@ class CoreBalancer {
   const std::function<void(bool)> set_paused_;
   std::vector<std::uint32_t> helpers_;  // The claimed cores. The booked ones are first.
   std::size_t booked_count_ = 0;
+  std::uint32_t home_stripe_count_ = 0;  // While the volume has helpers.
+  // The sums of the utilizations in the intervals since the last change of the placement.
+  double home_utilization_sum_ = 0;
+  double helper_utilization_sum_ = 0;
+  unsigned sample_count_ = 0;
   bool is_large_ = false;  // See CoreGroup::add_large_volumes.
   bool is_stopped_ = false;
   Duration interval_cost_{};
