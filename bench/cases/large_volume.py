@@ -16,8 +16,8 @@ from runners.keel_runner import LIMIT_BANDWIDTH, LIMIT_IOPS, run_keel, stop_agen
 NODE_COUNT = 8
 AGENT_CORE_COUNT = 6
 GUEST_CPU_COUNT = 8
-STRIPE_COUNT = 32
-WORKING_SET = "1GiB"
+SIZE = "256GiB"  # With these caps, it has 32 stripes by default.
+WORKING_SET = "256MiB"
 INTERFACES = ["vhost", "nvme"]
 NVME_TARGET_SHARE = 0.5
 
@@ -65,8 +65,7 @@ class LargeVolume:
     def run_guest(self, load: Load) -> list[Json]:
         """Returns the phases of reads and of writes, with the figure of each as "value"."""
         cpus = self.cpu_plan.workers or self.cpu_plan.cluster[:2]
-        self.run_keel("volume", "create", "large", f"--size={WORKING_SET}",
-                      f"--stripes={STRIPE_COUNT}", f"--limit-iops={LIMIT_IOPS}",
+        self.run_keel("volume", "create", "large", f"--size={SIZE}", f"--limit-iops={LIMIT_IOPS}",
                       f"--limit-bandwidth={LIMIT_BANDWIDTH}")
         output = subprocess.check_output(
             [self.arguments.keel.with_name("keel_guest_load"),
@@ -85,9 +84,9 @@ class LargeVolume:
         """Like run_guest, with one worker of `keel bench`."""
         scenario = self.directory / "scenario.toml"
         scenario.write_text(harness.format_toml({
-            "group": [{"name": "large", "role": "aggressor", "stripes": STRIPE_COUNT,
+            "group": [{"name": "large", "role": "aggressor", "size": SIZE,
                        "limit_iops": LIMIT_IOPS, "limit_bandwidth": LIMIT_BANDWIDTH,
-                       "working_set": "256MiB", "depth": load.depth,
+                       "working_set": WORKING_SET, "depth": load.depth,
                        "connections": 1 if load.depth == 1 else 8,
                        "request_size": f"{load.request_bytes}B",
                        "sequential": load.is_sequential}],
@@ -109,8 +108,9 @@ class LargeVolume:
                                         node_samples.fetch_agent_sample) as agents):
             phases = self.run_guest(load) if is_guest else self.run_bench(load, interface)
         for phase in phases:
-            phase["cores"] = [rate for index in range(core_count)
-                              for rate in node_samples.compute_rates(phase, agents, f"core-{index}")]
+            phase["cores"] = [
+                rate for index in range(core_count)
+                for rate in node_samples.compute_rates(phase, agents, f"core-{index}")]
             phase["shard"] = max(
                 node_samples.compute_rates(phase, shards, "keel_shard_work_seconds_total"),
                 default=0)

@@ -71,7 +71,8 @@ def test_snapshot_resize_and_fencing(cluster, disk, run_on_second_host):
     snapshot.expected_data = snapshot_data
     snapshot.verify_volume()
 
-    successor = CheckedDisk(run_on_second_host("volume", "attach", "data", "--force").stdout.strip())
+    successor = CheckedDisk(
+        run_on_second_host("volume", "attach", "data", "--force").stdout.strip())
     successor.expected_data = disk.expected_data
     with pytest.raises(nbd.Error):
         disk.write_random_blocks(1)

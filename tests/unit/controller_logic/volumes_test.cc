@@ -19,6 +19,9 @@ TEST_F(VolumesTest, TierAndSizeDetermineTheDefaults) {
   EXPECT_EQ(create_volume({"c", 49 * kGiB}).stripes.size(), 2);
   EXPECT_EQ(create_volume({"d", 16384 * kGiB}).stripes.size(), 32);
   EXPECT_EQ(create_volume({"e", 512, "premium"}).stripes.size(), 1);
+  EXPECT_EQ(create_volume({.name = "f", .size_bytes = 256 * kGiB, .limit_iops = 1'000'000})
+                .stripes.size(),
+            32);
   EXPECT_NE(standard.volume_key, state.get_volume("b").volume_key);
 }
 

@@ -13,7 +13,7 @@ namespace keel::data_plane_test {
 namespace {
 
 constexpr std::uint32_t kCoreCount = 5;
-constexpr std::uint32_t kStripeCount = 12;
+constexpr std::uint32_t kStripeCount = 15;
 
 // A core on which each poll with work takes `poll_time`.
 class TimedCore final : private io::Poller {
@@ -148,6 +148,26 @@ TEST_F(SeveralCoresTest, VolumeGainsAndLosesCoresWithItsLoad) {
   volume.set_depth(1);
   EXPECT_TRUE(wait_for_helpers(volume, 0));
   EXPECT_EQ(volume.get_volume().get_statistics().failover_count, 0);
+}
+
+TEST_F(SeveralCoresTest, HomeRunsStripesOnlyWhileItHasTimeForThem) {
+  const auto count_home_packets = [&] {
+    cluster_.loop.run_for(400ms);
+    const rpc::Statistics& statistics = cores_[0].get_engine().get_network_statistics();
+    const std::uint64_t previous_count = statistics.sent_packet_count;
+    cluster_.loop.run_for(20ms);
+    return statistics.sent_packet_count - previous_count;
+  };
+  ReadingVolume& volume = attach_volume(0);
+  volume.set_depth(256);
+  ASSERT_TRUE(wait_for_helpers(volume, kCoreCount - 1));
+  slow_helpers();
+  cores_[0].poll_time = 1us;
+  EXPECT_GT(count_home_packets(), 0);
+  for (TimedCore& core : cores_) core.poll_time = 40us;
+  cores_[0].poll_time = 200us;
+  EXPECT_EQ(count_home_packets(), 0);
+  EXPECT_GT(volume.get_helper_count(), 0);
 }
 
 TEST_F(SeveralCoresTest, HelperStopsHelpingWhenItsOwnVolumesNeedIt) {

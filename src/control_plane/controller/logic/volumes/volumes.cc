@@ -28,6 +28,10 @@ namespace {
 constexpr std::uint64_t kStripeBytes = std::uint64_t{48} << 30;
 constexpr std::uint64_t kStripeIops = 16'000;
 constexpr std::uint64_t kStripeBytesPerSecond = std::uint64_t{250} << 20;
+// A cap for several agent cores needs several stripes for each, or their shares would be uneven.
+// Small volumes do without them. See journal/several-cores.md.
+constexpr std::uint64_t kSpreadStripeIops = 31'250;
+constexpr std::uint64_t kSpreadStripeBytesMin = std::uint64_t{8} << 30;
 // Bounds the time for which a preview holds the state's lock.
 constexpr std::uint32_t kPreviewStripeCountMax = 1000;
 
@@ -148,13 +152,15 @@ VolumeRecord admit_volume(const Context& context, const api::CreateVolumeRequest
 
 std::uint32_t choose_stripe_count(const ClusterState& state, std::uint64_t size_bytes,
                                   const qos::Settings& qos) {
-  // More stripes than shards add no throughput.
+  // More stripes than shards add no throughput of shards.
   const std::uint64_t count_for_caps = std::min<std::uint64_t>(
       std::max(divide_rounding_up(qos.limit_iops, kStripeIops),
                divide_rounding_up(qos.limit_bytes_per_second, kStripeBytesPerSecond)),
       state.get_store_ids().size());
+  const std::uint64_t count_for_cores =
+      std::min(qos.limit_iops / kSpreadStripeIops, size_bytes / kSpreadStripeBytesMin);
   return std::min<std::uint64_t>(
-      {std::max(count_for_caps, divide_rounding_up(size_bytes, kStripeBytes)),
+      {std::max({count_for_caps, count_for_cores, divide_rounding_up(size_bytes, kStripeBytes)}),
        divide_rounding_up(size_bytes, kChunkBytes), kStripeCountMax});
 }
 
