@@ -7,7 +7,7 @@
 
 #include "data_plane/client/core_group.h"
 #include "unit/data_plane/busiest_second.h"
-#include "unit/data_plane/test_cluster.h"
+#include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
 namespace {
@@ -25,15 +25,27 @@ class TimedCore final : private io::Poller {
                                                    .preallocated_bytes = 0,
                                                    .core_group = &group,
                                                    .core_index = core_index,
-                                                   .wake = [] {}})) {
+                                                   .wake = [this] { handle_wake(); }})) {
     process_.add_poller(*this);
   }
 
   client::Engine& get_engine() const { return *engine_; }
 
+  // Stops the core until its `wake_count`th wake-up, which polls it at once.
+  void pause_until_wake(int wake_count) {
+    process_.set_paused(true);
+    remaining_wake_count_ = wake_count;
+  }
+  bool is_paused() const { return process_.is_paused(); }
+
   Duration poll_time = 20us;
 
  private:
+  void handle_wake() {
+    if (!is_paused() || --remaining_wake_count_ > 0) return;
+    process_.set_paused(false);
+    poll(process_.get_local_time());
+  }
   bool poll(TimePoint now) override {
     interface_.poll(now);
     busy_end_ = engine_->poll(now) ? std::optional{now + poll_time} : std::nullopt;
@@ -48,6 +60,7 @@ class TimedCore final : private io::Poller {
   simulation::NetworkInterface interface_;
   std::unique_ptr<client::Engine> engine_;
   std::optional<TimePoint> busy_end_;
+  int remaining_wake_count_ = 0;
 };
 
 // A volume with a closed loop of reads.
@@ -191,6 +204,44 @@ TEST_F(SeveralCoresTest, LargeVolumesDivideTheIdleCores) {
   volumes_.clear();
   for (std::uint32_t index = 0; index < kCoreCount; ++index)
     EXPECT_EQ(group_.get_claim_count(index), 0);
+}
+
+// The first wake-up is for the second write, and each later one for a call of the home.
+TEST_F(SeveralCoresTest, WritesKeepTheirOrderIfAHelperRunsWithinAChangeOfTheLease) {
+  ReadingVolume& volume = attach_volume(0);
+  book_helpers(volume, {1});
+  std::deque<TestRequest> requests;
+  const auto submit_request = [&](Operation operation, int fill) {
+    TestRequest& request = requests.emplace_back();
+    request.loop = &cluster_.loop;
+    request.operation = operation;
+    request.bytes.assign(request.length_bytes = kBlockBytes, static_cast<std::byte>(fill));
+    request.data = request.bytes.data();
+    ASSERT_TRUE(volume.get_volume().submit(request).is_ok());
+    cluster_.loop.run_for(200us);
+  };
+  const auto set_nodes_paused = [&](bool is_paused) {
+    for (const std::uint32_t index : {0, 1, 2})
+      cluster_.get_node(index).process.set_paused(is_paused);
+  };
+  for (int wake_count = 2; wake_count <= 5; ++wake_count) {
+    set_nodes_paused(true);
+    submit_request(Operation::kWrite, 2 * wake_count);
+    cores_[1].pause_until_wake(wake_count);
+    submit_request(Operation::kWrite, 2 * wake_count + 1);
+    volume.get_volume().resume(
+        TestCluster::make_lease(kStripeCount, {}, static_cast<LeaseEpoch>(wake_count)));
+    ASSERT_FALSE(cores_[1].is_paused());
+    set_nodes_paused(false);
+    const auto are_complete = [&] {
+      return std::ranges::all_of(
+          requests, [](const auto& request) { return request.code == StatusCode::kOk; });
+    };
+    ASSERT_TRUE(cluster_.loop.run_until(are_complete, 10s));
+    submit_request(Operation::kRead, 0);
+    ASSERT_TRUE(cluster_.loop.run_until(are_complete, 10s));
+    EXPECT_TRUE(is_filled(requests.back().bytes, 2 * wake_count + 1));
+  }
 }
 
 TEST_F(SeveralCoresTest, CapHoldsAcrossCoresAndThroughTheStallOfOne) {
