@@ -104,5 +104,20 @@ real-time priority, so they are probably waits for a CPU.
 
 The longest write with 32 volumes is not the pause. One agent core was 98% busy with that load, so it recovers slowly from any
 delay, and a second core or agent lowers the median from 9.9 to 3.6 or 2.4 ms. The maxima of 20 to 88 ms also occur beside the
-read-only command, and **their cause was not found**. Candidates are stalls of the guest, the growth of `ram` media, and the
+read-only command, and their cause was not found at first. Candidates are stalls of the guest, the growth of `ram` media, and the
 checkpoints that 32 volumes start after every fourth snapshot. A run with pinned threads on a quiet machine would separate them.
+
+## The longest writes
+
+Pinned on a quiet machine, writes still waited 56 to 112 ms beside `show-group`, and 7.5 to 12.6 ms beside `create-group`. The command was
+innocent. Listing each stall with its time and its volumes, beside a profile of all CPUs, showed three causes:
+
+| Stall | Cause | Evidence |
+|---|---|---|
+| 30 to 170 ms, always at the last `show-group` | The benchmark stopped fio right after that command. Its first threads then write their logs on its one CPU, while the others still time a write | With 0.5 s more of load, the stall moved 0.5 s past the last command in all four runs |
+| 12 to 38 ms, in all 32 volumes | The stores wait to grow. The snapshots keep 256 MB a second, and the guest's first touch of that memory takes about 3 s a GiB, on the CPUs of the control plane | In five of five profiled stalls, `keel-grow` was zeroing pages on all those CPUs while shards and agents mostly polled. They are gone with `--grown-stores` |
+| 54 ms, once every 1,004 ms | Only under `chrt`: the kernel gives starved ordinary threads 50 ms a second | Its period, and that it is independent of the commands |
+
+With grown stores, the longest write beside 50 groups of 32 volumes on one agent took 5.3 ms, and 4.6 ms beside `show-group`. In two runs with two agents,
+every write above 8 ms belonged to the third kind; one of those took 195 ms. Larger headroom would not remove the second kind, because
+the growth is bound by its throughput. Block devices do not grow. A run on a quiet machine has not yet confirmed these figures.

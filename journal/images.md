@@ -23,7 +23,23 @@ needed a host's token, which a tenant, CSI and Cinder lack. Its price is that th
 Nothing distinguishes a published image from a cache but its name and lifetime. So an ordinary snapshot's clones spread too, without a
 publication that users would have to know about. They pay for it: the fourth clone of a small snapshot waits for a copy. Without that
 wait, a script creates all its clones before the first cache is ready. The sources double once each has as many clones as there are
-sources, so 200 clones in a large cluster cause 15 copies in four rounds, and not 65.
+sources, so 200 clones in a large cluster cause 15 copies in three rounds, and not 65.
+
+The first version also doubled a single source, so on 8 stores a launch waited for two copies in a row. The first round now adds three caches. That took
+200 volumes from 1 GiB of data from 25.5 to 13.7 s, in one pair of runs at a load average of 50.
+
+## Where a copy's time goes
+
+Publishing 1 GiB took 8.7 s on that machine, and 15 s of CPU time. The limit would be about 0.5 s, the time of one device at 2 GB/s.
+
+| Part | CPU s |
+|---|---|
+| The two target nodes grow their `ram` media, nearly all of it the guest's first touch of memory | 6.8 |
+| The four shards | 5.6 |
+| The controller's thread, which decrypts and encrypts | 2.6 |
+
+Growth is serial on each node, and takes 3.4 s. The rest of the time was not traced; the CPUs were oversubscribed twice. On block devices the
+controller's one thread should be the bound, and dividing a copy among threads by stripe is the next step.
 
 ## Which key a block has
 
@@ -58,6 +74,11 @@ Counts from the controller's logic, for 8 stores of 2 GiB and volumes of 128 MiB
 Witnesses that stayed together booked the failover space of five volumes on one store, which also made a cache there look more loaded than the
 crowded parent. Where IOPS limit admission, 28 of 28 fit. The guess had been that fixed pairs of replicas would lose some, because a
 failover shifts all reads to one partner, but the minimum headroom already covers that.
+
+## The boot storm
+
+Two runs of `bench/images --case storm` gave the clones of an image 0.99 and 0.87 of the plain volumes' 15,000 to 15,600 IOPS, and those of a snapshot 0.90 and 0.98.
+The second run had the final placement, and a load average of up to 95.
 
 ## Import and export
 

@@ -1,8 +1,11 @@
 """Published images, and clones with another tenant, stripe count or stores than their origin."""
 
+import contextlib
+
 from api_client import ApiClient, create_tenant
 from checked_disk import CheckedDisk, create_filled_volume
 from harness import MIB, wait_until
+from restore_operator import Operator
 
 
 class Contents:
@@ -56,16 +59,18 @@ def test_image_stays_intact_in_all_descendants_of_its_clones(start_cluster):
     for key in ("acme", "child"), ("other", "gift"), ("acme", "vm"):
         contents.check_volume(key, monday, write_count=50)
 
-    # The clones keep the image's blocks through a conversion, a move and a rebuild.
-    cluster.run_keel("image", "delete", "debian")
+    # The image's blocks keep their key through a conversion, a move and a rebuild.
     cluster.run_keel("volume", "update", "child", "--tenant=acme", "--copies=3", "--wait=150")
-    stripe, = other.query_json("volume", "show", "gift")["stripes"]
+    stripe, = acme.query_json("volume", "show", "vm")["stripes"]  # The image has the same nodes.
     cluster.run_keel("node", "drain", stripe["members"][0]["node_name"], "--wait=150")
     cluster.wipe_node(stripe["members"][1]["node_name"])
     cluster.wait_until_healthy()
+    other.run_keel("volume", "clone", "debian", "late")
+    contents.data["other", "late"] = contents.data[BASE]
+    cluster.run_keel("image", "delete", "debian")
     for key in contents.data.keys() - {BASE}:
         contents.check_volume(key)
-    assert len(cluster.query_json("volume", "list", "--all-tenants")) == 4
+    assert len(cluster.query_json("volume", "list", "--all-tenants")) == 5
 
 
 def test_clones_of_a_snapshot_spread_over_the_nodes_and_stay_thin(start_cluster):
@@ -104,20 +109,54 @@ def test_only_an_administrator_passes_data_to_another_tenant(start_cluster):
         cluster.run_keel(*command, expected_exit_code=1)
 
 
-def test_restarted_controller_finishes_an_interrupted_publication(start_cluster):
-    cluster = start_cluster(nodes=3, media="ram")
-    contents = Contents(cluster)
-    acme = create_tenant(cluster, "acme")
+@contextlib.contextmanager
+def pause_nodes(cluster):
     for node_index in range(3):
         cluster.run_dev("pause", node_index)
+    yield
+    for node_index in range(3):
+        cluster.run_dev("resume", node_index)
+
+
+def request_publication(cluster):
     request = {"name": "debian", "origin": "data@base", "request_id": "first"}
     status, image = ApiClient(cluster).call_api("post", "/v1/images", request)
     assert (status, image["is_pending"]) == (200, True), image
-    cluster.run_dev("kill", "controller-0")
-    for node_index in range(3):
-        cluster.run_dev("resume", node_index)
-    cluster.run_dev("start", "controller-0")
+
+
+def wait_until_published(cluster):
     wait_until(lambda: not cluster.query_json("image", "list")[0]["is_pending"], "it is complete")
+
+
+def test_restarted_controller_finishes_an_interrupted_publication(start_cluster):
+    cluster = start_cluster(nodes=3, media="ram")
+    contents = Contents(cluster)
+    with pause_nodes(cluster):
+        request_publication(cluster)
+        cluster.run_dev("kill", "controller-0")
+    cluster.run_dev("start", "controller-0")
+    wait_until_published(cluster)
     cluster.wait_until_healthy()
-    acme.run_keel("volume", "clone", "debian", "vm")
-    contents.check_volume(("acme", "vm"), BASE, write_count=5)
+    cluster.run_keel("volume", "clone", "debian", "vm")
+    contents.check_volume(("default", "vm"), BASE, write_count=5)
+
+
+def test_restore_keeps_a_pending_image_and_both_keys_of_a_later_clone(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, media="ram")
+    operator, contents = Operator(cluster, tmp_path / "backup"), Contents(cluster)
+    with pause_nodes(cluster):
+        request_publication(cluster)
+        operator.run_controller("backup")
+    wait_until_published(cluster)
+    cluster.run_keel("volume", "clone", "debian", "claimed")
+    disk = CheckedDisk(cluster.attach_volume("claimed"))
+    disk.expected_data = contents.data["default", "claimed"] = contents.data[BASE].copy()
+    disk.write_random_blocks(50)
+
+    operator.restore_and_finish(claimed_volume_count=1)
+    wait_until_published(cluster)
+    cluster.wait_until_healthy()
+    cluster.detach_volume("claimed")
+    contents.check_volume(("default", "claimed"))
+    cluster.run_keel("volume", "clone", "debian", "later")
+    contents.check_volume(("default", "later"), BASE, write_count=5)

@@ -73,7 +73,7 @@ void import_into_existing_volume(const api::VolumeInfo& volume, const ImageFile&
   if (api::encode_json(options.creation) !=
       api::encode_json(api::CreateVolumeRequest{.name = volume.name}))
     refuse("the options apply only to a new one");
-  if (volume.holder) refuse("is attached");
+  if (volume.holder && !volume.is_held_for_repair) refuse("is attached");
   check_size(volume.size_bytes, file, options.path);
   use_attachment(volume.name, [&](const agent::AttachmentInfo& attachment) {
     if (!is_export_empty(attachment.read_only_uri)) refuse("is not empty");

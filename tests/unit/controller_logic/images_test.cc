@@ -241,8 +241,8 @@ TEST_F(ImageTest, CloneDoesNotWaitForACacheThatOnlySpreadsIfItsNodeIsDown) {
   create_origin();
   for (const char* name : {"b", "c", "d"}) create_clone({.name = name, .origin = "a@s"});
   EXPECT_ERROR(create_volume({.name = "e", .origin = "a@s"}), kBusy, api::kImageCopyReason);
-  silent_nodes = {
-      get_node_index(list_unfilled_volumes(state).at(0)->stripes[0].members[0].store_id)};
+  for (const VolumeRecord* cache : list_unfilled_volumes(state))
+    silent_nodes.insert(get_node_index(cache->stripes[0].members[0].store_id));
   advance_time(policy.node_timeout);
   const VolumeId parent_id = create_volume({.name = "e", .origin = "a@s"}).origin->volume_id;
   EXPECT_EQ(parent_id, state.get_volume("a").volume_id);

@@ -11,8 +11,9 @@
 namespace keel::controller {
 namespace {
 
-// A source is crowded with this many clones, or with as many as there are sources. So N clones have
-// about the square root of N sources, however large the cluster is.
+// A source is crowded with this many clones, or with as many as there are sources, and that many
+// caches are then added. So N clones have about the square root of N sources, however large the
+// cluster is.
 constexpr std::size_t kCrowdedCloneCountMin = 3;
 // Crowding alone copies no snapshot with more data than this,
 constexpr std::uint64_t kSpreadBytesMax = std::uint64_t{64} << 30;
@@ -142,9 +143,10 @@ class ClonePlacement {
                       /*groups_witnesses=*/!may_spread());
   }
 
+  std::size_t get_crowded_count() const { return std::max(kCrowdedCloneCountMin, sources_.size()); }
+
   bool is_crowded() const {
-    return may_spread() && !sources_.empty() &&
-           sources_.front().clone_count >= std::max(kCrowdedCloneCountMin, sources_.size());
+    return may_spread() && !sources_.empty() && sources_.front().clone_count >= get_crowded_count();
   }
 
   // Returns a cache where the clone would be if it were an empty volume, and books both.
@@ -159,7 +161,7 @@ class ClonePlacement {
     return cache;
   }
 
-  // Doubles the sources, as far as less loaded stores without one remain.
+  // Adds caches as far as less loaded stores without a source remain.
   Transaction plan_further_caches() const {
     const ClusterState& state = context_.state;
     Transaction caches;
@@ -171,7 +173,7 @@ class ClonePlacement {
     Placer unchanged(context_);
     Placer placer(context_);
     try {
-      while (caches.size() < sources_.size()) {
+      while (caches.size() < get_crowded_count()) {
         VolumeRecord cache = place_cache(placer);
         const std::vector<const StoreEntry*> stores = list_replica_stores(state, cache);
         std::size_t new_store_count = 0;
