@@ -1,10 +1,11 @@
 #!/usr/bin/python3
 """Writes the durable state of a small cluster, for test_released_state.py to open.
 
-Usage: KEEL_BINARY=RELEASED_BINARY release_state.py releases/VERSION
+Usage: [KEEL_BINARY=BINARY] release_state.py releases/NAME
 
-The output is state.tar.xz, and manifest.json with what the state must contain. Run it once for
-each release, and never again for that release. The keys in the output protect only random data.
+The output is state.tar.xz, and manifest.json with what the state must contain. Until its formats
+are released, a change of them may replace it: delete the directory, and run this again. The keys
+in the output protect only random data.
 """
 
 import hashlib
@@ -134,6 +135,16 @@ def populate_cluster(cluster):
     VolumeWriter(cluster, digests, "default/rolled-back", first_blocks).change_blocks()
     run_on_export(cluster, "detach", "default/rolled-back", "--force")
 
+    cluster.run_keel("image", "publish", "orders@monday", "base")
+    cluster.run_keel("volume", "clone", "base", "guest", "--tenant=acme", "--stripes=3")
+    VolumeWriter(cluster, digests, "acme/guest", origin_blocks).change_blocks()
+    run_on_export(cluster, "detach", "acme/guest", "--force")
+    cluster.run_keel("volume", "update", "orders", "--label=team=shop")
+    cluster.run_keel("snapshot", "create-group", "nightly", "orders", "clone")
+    for writer in orders, clone:
+        digests[f"{writer.name}@nightly"] = compute_digest(writer.blocks)
+        writer.change_blocks()
+
     # The restart loads a second cluster key.
     cluster.run_dev("down")
     with open(cluster.directory / "credentials/cluster.keys", "a") as keys_file:
@@ -165,6 +176,9 @@ def populate_cluster(cluster):
         cluster.run_dev("kill", name)
     return {"digests": digests, "records": records, "tokens": tokens,
             "host_names": {"rolled-back": ["agent"]},
+            "labels": {"orders": [{"key": "team", "value": "shop"}]},
+            "groups": {"nightly": ["clone", "orders"]},
+            "images": {"base": digests["default/orders@monday"]},
             "attached_over_tcp": "default/orders",
             "attached": ["default/orders", "default/orders@tuesday", "default/clone"]}
 

@@ -59,6 +59,13 @@ def verify_records(cluster, manifest):
     assert list_records(cluster) == manifest["records"]
     for name, host_names in manifest.get("host_names", {}).items():
         assert cluster.query_json("volume", "show", name)["host_names"] == host_names
+    for name, labels in manifest.get("labels", {}).items():
+        assert cluster.query_json("volume", "show", name)["labels"] == labels
+    assert manifest.get("groups", {}) == {
+        group["name"]: sorted(snapshot["volume_name"] for snapshot in group["snapshots"])
+        for group in cluster.query_json("snapshot", "list-groups")}
+    assert [image["name"] for image in cluster.query_json("image", "list")] == list(
+        manifest.get("images", {}))
     admin_token = tomllib.loads(cluster.config_path.read_text())["token"]
     config_path = cluster.directory.parent / "tenant.toml"
     for name, exit_code, expected_text in ("valid", 0, "sparse ü"), ("revoked", 1, "revoked"):
@@ -77,6 +84,9 @@ def test_state_opens_whole_and_stays_usable(stopped_cluster, manifest):
 
     cluster.run_keel("volume", "clone", "orders@tuesday", "new-clone")
     digests["default/new-clone"] = digests["default/orders@tuesday"]
+    for name, digest in manifest.get("images", {}).items():
+        cluster.run_keel("volume", "clone", name, f"new-{name}")
+        digests[f"default/new-{name}"] = digest
     for command in "detach", "delete":
         run_on_export(cluster, command, "default/orders@monday")
     del digests["default/orders@monday"]
@@ -109,16 +119,19 @@ def test_any_three_stores_have_all_data(stopped_cluster, manifest, missing_node)
 
 def test_agent_resumes_its_exports_and_keeps_their_keys(stopped_cluster, manifest, tmp_path):
     cluster, digests = stopped_cluster, manifest["digests"]
-    key_path, = (cluster.directory / "agent/state").glob("*.psk")
-    client_key_path = shutil.copy(key_path, tmp_path / "client.psk")
+    # Later releases also have a key for the read-only URI.
+    key_paths = [Path(shutil.copy(path, tmp_path))
+                 for path in (cluster.directory / "agent/state").glob("*.psk")]
+    assert key_paths
     cluster.run_dev("up")
 
     assert sorted(compute_digest(read_blocks(attachment["uri"]))
                   for attachment in cluster.list_attachments()) == sorted(
                       digests[name] for name in manifest["attached"])
     address = tomllib.loads(cluster.get_config_path("agent").read_text())["nbd_listen"]
-    uri = f"nbds://{key_path.stem}@{address}/?tls-psk-file={client_key_path}"
-    assert compute_digest(read_blocks(uri)) == digests[manifest["attached_over_tcp"]]
+    for key_path in key_paths:
+        uri = f"nbds://{key_path.stem}@{address}/?tls-psk-file={key_path}"
+        assert compute_digest(read_blocks(uri)) == digests[manifest["attached_over_tcp"]]
 
 
 def test_backup_restores_every_volume(stopped_cluster, manifest):
