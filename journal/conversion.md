@@ -81,8 +81,9 @@ converted stripes, one failed. A clone had been made while its parent's second w
 copy of the missing member was not marked as lost. After a power loss, its takeover waited ten minutes for a member that never existed.
 
 The mutations of `conversion.toml` break the rules above. Four escaped at first, because the scripted tests cut the holder off from the
-controller only after the answer had left. `model.toml` adds the executable model's mutations that were missing. One is left out: if any grant
-counts as the answer to a swap, 3,000 seeds pass, probably because the holder asks again in the same step.
+controller only after the answer had left. `model.toml` adds the executable model's mutations that were missing. If any grant
+counts as the answer to a swap, 3,000 seeds pass, because a holder that serves asks again in the same step. A schedule that delivers the grant
+while the view is broken detects it.
 
 On a real cluster under a machine load of about 80, an attached volume with 512 MiB took 3.1 s to get its third copy and 0.6 s to lose it. The
 longest write took 8.7 ms.

@@ -129,7 +129,8 @@ A disk has 10.85 TB of replicas and, in the placer's layout, 125 partner disks w
 | Loss | 0.033 | 8.5 × 10^-8 |
 
 Since [rebuilds are spread](rebuild-spread.md), the exposure is 19 minutes, with at most 160 and 320 partners. The same formulas then give
-0.030 and 2.7 × 10^-8.
+0.030 and 2.7 × 10^-8. With stripes of 48 GiB it is 14.7 minutes, with 213 and 426 partners that share one stripe each. That gives 0.030, and
+0.0038 × 4.3 × 10^-6 = 1.6 × 10^-8. The figures for a power loss grow with the stripes, by a quarter.
 
 Correlated failures dominate both. The loss of 4 of 400 nodes at once destroys 20 of 30,000 volumes with two copies, and 0.1 with three.
 

@@ -67,9 +67,9 @@ class CheckedDisk:
         assert not wrong_offsets, f"{len(wrong_offsets)} blocks differ: {wrong_offsets[:10]}"
 
 
-def create_filled_volume(cluster, size="8MiB", stripes=1):
+def create_filled_volume(cluster, size="8MiB", stripes=1, **options):
     """Creates and attaches the volume "data", and returns its CheckedDisk."""
-    cluster.create_volume("data", size, stripes=stripes)
+    cluster.create_volume("data", size, stripes=stripes, **options)
     disk = CheckedDisk(cluster.attach_volume("data"))
     disk.fill_volume()
     return disk

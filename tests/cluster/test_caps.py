@@ -78,3 +78,18 @@ def test_only_clients_that_exceed_their_cap_are_confined(start_cluster, tmp_path
     for group in report["phases"][0]["groups"]:
         assert 0 < group["total"]["iops"] <= 1.2 * CAP_IOPS, group["name"]
         assert group["total"]["submission_cap_ratio"] > 0
+
+
+@pytest.mark.parametrize("killed_count", [0, 1], ids=["three_members", "four_members"])
+def test_writes_to_three_copies_count_once(start_cluster, tmp_path, killed_count):
+    """A degraded quorum has two replicas and both witnesses."""
+    cluster = start_cluster(media="ram", nodes=5)
+    faults = killed_count * '{ at = "0s", action = "kill", node = 0 }'
+    scenario = MISBEHAVING_CLIENTS.replace("read_share = 1", f"read_share = 0, fault = [{faults}]")
+    scenario_path = tmp_path / "scenario.toml"
+    scenario_path.write_text(scenario.replace("stripes = 8", "stripes = 8\ncopies = 3"))
+    report = cluster.query_json("bench", scenario_path, "--directory", cluster.directory)
+
+    assert (cluster.directory / "controller-0/log").read_text().count("is confined") == 2
+    for group in report["phases"][0]["groups"]:
+        assert 0 < group["total"]["iops"] <= 1.2 * CAP_IOPS, group["name"]

@@ -144,6 +144,24 @@ def test_scrub_repairs_blocks_that_nobody_reads(start_cluster, is_attached):
     disk.verify_volume()
 
 
+def test_scrub_repairs_the_same_blocks_on_two_of_three_replicas(start_cluster):
+    cluster = start_cluster(media="ram", nodes=5)
+    disk = create_filled_volume(cluster, size="2MiB", copies=3)
+    replicas = cluster.get_stripe_nodes("data")[:3]
+    for victim in replicas[:2]:
+        cluster.reconfigure_process(victim, 'scrub_interval = "1s"')
+        cluster.wait_until_healthy()
+
+    corrupt_data_blocks(cluster, replicas, replicas[:2], 20)
+    for victim in replicas[:2]:
+        wait_for_repairs(cluster, victim, 20)
+
+    cluster.wait_until_healthy()
+    for node in replicas[1:]:
+        cluster.run_dev("kill", node)
+    disk.verify_volume()
+
+
 def test_scrub_pass_continues_across_restarts(start_cluster):
     cluster = start_cluster(media="ram")
     create_filled_volume(cluster, size="3MiB")

@@ -9,10 +9,13 @@ from harness import TIMEOUT_SECONDS, run_command, wait_until
 from restore_operator import Operator
 
 
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(media="ram", nodes=5)
+
+
 def create_three_copies(cluster, stripes=1):
-    cluster.create_volume("data", "8MiB", stripes=stripes, copies=3)
-    disk = CheckedDisk(cluster.attach_volume("data"))
-    disk.fill_volume()
+    disk = create_filled_volume(cluster, stripes=stripes, copies=3)
     cluster.wait_until_healthy()
     return disk
 
@@ -96,6 +99,20 @@ def test_drain_maintenance_and_rollback_keep_five_members(start_cluster):
     assert len(set(cluster.get_stripe_nodes("data")) - {drained_node}) == 5
     assert "REPLICA REPLICA REPLICA WITNESS WITNESS" in " ".join(
         cluster.run_keel("volume", "show", "data").stdout.split())
+
+
+def test_migration_survives_the_failure_of_two_nodes(cluster, run_on_second_host):
+    source = create_three_copies(cluster, stripes=4)
+    destination = CheckedDisk(
+        run_on_second_host("volume", "attach", "data", "--standby").stdout.strip())
+    destination.expected_data, destination.generator = source.expected_data, source.generator
+    for node in cluster.get_stripe_nodes("data")[:2]:
+        cluster.run_dev("kill", node)
+        for disk in source, destination:
+            disk.write_random_blocks(10)
+            disk.verify_volume()
+    cluster.detach_volume("data")
+    destination.verify_volume()
 
 
 @pytest.mark.parametrize("is_attached", [False, True], ids=["detached", "attached"])

@@ -19,8 +19,8 @@ using namespace controller;
 constexpr Duration kStepDuration = 1min;
 // `bench/rebuild` measures both: the share of its recovery limit that a copy gets, and the time
 // from the loss to its start and from its end to the swap.
-constexpr double kCopyEfficiency = 0.99;
-constexpr Duration kCopyOverhead = 3s;
+constexpr double kCopyEfficiency = 0.985;
+constexpr Duration kCopyOverhead = 1s;
 // Longer than the replacement_timeout.
 constexpr unsigned kIdleStepCount = 15;
 

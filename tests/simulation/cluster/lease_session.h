@@ -58,6 +58,10 @@ class LeaseSession final : public std::enable_shared_from_this<LeaseSession>,
   void submit(const RequestSpecification& specification, OutcomeHandler on_outcome);
   void start_detach(Duration timeout);
   void request_report();
+  // Requires a lease. Stands for the delayed reply to an earlier report.
+  void receive_grants(std::span<const wire::StripeGrant> grants) {
+    attached_->update_grants(grants);
+  }
   // Reads on the host of a migration that does not run the application.
   void submit_probing_read();
   // Returns false if this session has requests, or the two are not the volume's attachments.

@@ -1,5 +1,6 @@
 // Schedules that each break a protocol without one particular rule.
 
+#include "control_plane/controller/logic/leases/leases.h"
 #include "data_plane/replication/member.h"
 #include "simulation/tests/script_fixture.h"
 #include "support/witness_slot.h"
@@ -211,6 +212,23 @@ TEST_F(ScheduleTest, FailoverDuringAnUnansweredSwapNeedsTheCandidate) {
   EXPECT_FALSE(outcome->has_value());
   isolate(w_);
   EXPECT_EQ(read(attach(h2_), kX), x1_);
+}
+
+// A grant with the same membership_version was read before the swap.
+TEST_F(ScheduleTest, DelayedGrantDoesNotAnswerASwap) {
+  cluster_.set_node_state(b_, api::NodeState::kDraining);
+  wait_for_probe(Probe::kCandidateChosen, c_.get_host());
+  cluster_.run_for(1ms);
+  const wire::Lease lease = controller::build_lease(
+      cluster_.get_control_plane().get_logic_context(), cluster_.get_record(volume_));
+  apply_swap_without_answer(b_);
+  partition(h1_.get_host(), c_.get_host());
+  partition(h1_.get_host(), a_.get_host());
+  const PendingOutcome outcome = start_request(first_, Operation::kWrite, kY);
+  cluster_.run_for(5s);
+  first_.receive_grants(lease.stripes);
+  cluster_.run_for(5s);
+  EXPECT_FALSE(outcome->has_value());
 }
 
 TEST_F(ScheduleTest, WriteDuringAnUnansweredSwapReachesTheNewMembership) {

@@ -1,6 +1,5 @@
 #include "control_plane/controller/backup/effect_log.h"
 
-#include <absl/strings/str_cat.h>
 #include <absl/time/clock.h>
 #include <fmt/format.h>
 
@@ -125,10 +124,11 @@ void EffectLog::write_queue() {
   std::string text = std::exchange(may_end_in_partial_line_, true) && !is_new_file ? "\n" : "";
   for (Entry& entry : entries) {
     const bool is_checkpoint = entry.effects.is_checkpoint();
-    const std::string line = encode_effects(
+    std::string line = encode_effects(
         std::move(entry.effects), absl::Now() - absl::FromChrono(BootClock::now() - entry.time));
     if (is_checkpoint) checkpoint_bytes_ = line.size();
-    absl::StrAppend(&text, line, "\n");
+    // A checkpoint may have 100 MiB, so it is not copied.
+    text = std::move(text) + std::move(line += '\n');
   }
   is_new_file ? config::write_private_file(path_, text) : config::append_to_file(path_, text);
   may_end_in_partial_line_ = false;

@@ -29,12 +29,21 @@ class BatchQueue {
     items_changed_.notify_all();
   }
 
+  // Returns once every item is consumed.
+  void wait_until_idle() {
+    std::unique_lock lock(mutex_);
+    items_changed_.wait(lock, [&] { return items_.empty() && !is_consuming_; });
+  }
+
  private:
   void run_consumer(const std::stop_token& stop) {
     while (true) {
       std::unique_lock lock(mutex_);
+      is_consuming_ = false;
+      items_changed_.notify_all();
       if (!items_changed_.wait(lock, stop, [&] { return !items_.empty(); })) return;
       const std::vector<Item> items = std::exchange(items_, {});
+      is_consuming_ = true;
       lock.unlock();
       items_changed_.notify_all();
       consume_(items);
@@ -46,6 +55,7 @@ class BatchQueue {
   std::mutex mutex_;
   std::condition_variable_any items_changed_;
   std::vector<Item> items_;
+  bool is_consuming_ = false;
   std::jthread thread_;
 };
 

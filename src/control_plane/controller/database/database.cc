@@ -6,7 +6,6 @@
 
 #include "common/base/assert.h"
 #include "common/logging/log.h"
-#include "control_plane/controller/database/batch_queue.h"
 #include "control_plane/controller/database/record_codec.h"
 #include "keel/status.h"
 
@@ -28,7 +27,6 @@ constexpr Duration kAdmissionClaimTimeout = 300ms;
 constexpr Duration kReconnectDelay = 50ms;
 // Decoded revisions that wait for the lock. Each has at most one batch.
 constexpr std::size_t kQueuedRevisionCountMax = 64;
-constexpr std::size_t kQueuedRecordCountMax = 1000;
 // A batch stays below etcd's limits of 128 operations and 1.5 MiB.
 constexpr std::size_t kBatchWriteCountMax = 126;
 constexpr std::size_t kBatchBytesMax = std::size_t{1} << 20;
@@ -353,9 +351,17 @@ void Database::follow_etcd(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     std::string error_message;
     try {
-      while (needs_snapshot_) load_snapshot();
-      BatchQueue<DecodedRevision> queue{kQueuedRevisionCountMax,
-                                        std::bind_front(&Database::apply_revisions, this)};
+      // One thread indexes the snapshot and the later revisions. With two, a record's replacement
+      // would be in another malloc arena, and could not reuse its memory.
+      std::optional<ClusterState> snapshot;
+      BatchQueue<DecodedRevision> queue{
+          kQueuedRevisionCountMax, [&](const auto& revisions) {
+            if (!snapshot) return apply_revisions(revisions);
+            for (const auto& [revision, writes, heartbeats] : revisions)
+              snapshot->load_record(writes.front().key, revision, writes.front().record);
+          }};
+      while (needs_snapshot_) load_snapshot(snapshot.emplace(), queue);
+      snapshot.reset();
       const auto on_revision = [&](std::span<const EtcdEntry> entries) {
         std::optional<DecodedRevision> decoded = decode_revision(entries);
         if (decoded) queue.push_item(std::move(*decoded));
@@ -379,9 +385,8 @@ void Database::follow_etcd(const std::stop_token& stop) {
 
 // A record that cannot be read fails the whole load: without it, member lists would delete data.
 // Keys arrive in byte order, which puts the nodes before the volumes.
-void Database::load_snapshot() {
+void Database::load_snapshot(ClusterState& state, BatchQueue<DecodedRevision>& queue) {
   static_assert(kNodeKeyPrefix < kVolumeKeyPrefix);
-  ClusterState state;
   ControllerTable controllers;
   head_version_ = 0;
   const RestoreRecord restore = read_restore_record(etcd_, config_.etcd_prefix);
@@ -391,12 +396,6 @@ void Database::load_snapshot() {
   etcd_.set_base_revision(restore.base_revision);
   Backup backup;
   EffectTracker effects;
-  // A fleet's records take as long to index as to decode, so another thread does that.
-  std::optional<BatchQueue<Write>> queue;
-  queue.emplace(kQueuedRecordCountMax, [&](const std::vector<Write>& writes) {
-    for (const Write& write : writes)
-      state.load_record(write.key, write.expected_revision, write.record);
-  });
   const Revision revision = etcd_.read_prefix(config_.etcd_prefix, [&](const EtcdEntry& entry) {
     if (entry.key == head_key_) head_version_ = entry.version;
     const std::string record_key = entry.key.substr(config_.etcd_prefix.size());
@@ -406,10 +405,12 @@ void Database::load_snapshot() {
     }
     Record record = decode_record(record_key, entry.value);
     effects.load_record(record_key, entry.revision, record);
-    queue->push_item({record_key, entry.revision, std::move(record)});
+    DecodedRevision decoded{entry.revision};
+    decoded.writes.push_back({.key = record_key, .record = std::move(record)});
+    queue.push_item(std::move(decoded));
     if (entry.key != head_key_) backup.records[record_key] = entry.value.value();
   });
-  queue.reset();
+  queue.wait_until_idle();
   // Such a database has no backup yet, which its later log lines would no longer match.
   if (effects.get_database_id().empty() && state.get_nodes().empty() &&
       !state.has_volume_history()) {

@@ -9,6 +9,7 @@
 #include "control_plane/controller/backup/effect_log.h"
 #include "control_plane/controller/controller_daemon.h"
 #include "control_plane/controller/database/admission_queue.h"
+#include "control_plane/controller/database/batch_queue.h"
 #include "control_plane/controller/database/batcher.h"
 #include "control_plane/controller/database/cluster_keys_file.h"
 #include "control_plane/controller/database/controller_table.h"
@@ -128,7 +129,8 @@ class Database {
 
   void follow_etcd(const std::stop_token& stop);
   // Gives a new database its IdentityRecord instead, and then leaves needs_snapshot_ set.
-  void load_snapshot();
+  // `queue` must load its items, which have one record each, into `state`.
+  void load_snapshot(ClusterState& state, BatchQueue<DecodedRevision>& queue);
   // Returns nothing if the revision does not continue the cache.
   std::optional<DecodedRevision> decode_revision(std::span<const EtcdEntry> entries);
   void apply_revisions(const std::vector<DecodedRevision>& revisions);

@@ -795,6 +795,7 @@ StoreEntry& ClusterState::get_or_create_store(StoreId store_id) {
   const auto [entry, is_new] = stores_.try_emplace(store_id);
   if (is_new) {
     store_ids_.push_back(store_id);
+    entry->second.record.heartbeat.store_id = store_id;  // No node may ever report it.
     entry->second.member_log.start_at(revision_);
   }
   return entry->second;
