@@ -46,15 +46,44 @@ Clusters of up to 128 stores keep the old ranking. Every store is a partner of e
 Volumes got repair leases and copies first if they had any lost member. Now the one with the fewest replicas left goes first, so two copies
 with one loss precede three copies with one, and a lost replica precedes a lost witness.
 
+## From 18.8 to 14.7 minutes
+
+The first version stopped at the limit of a 64 GiB stripe. One replica is left, its shard may send 61 MB/s, and no choice of targets or order
+changes that. Two things can:
+
+| Option | Result |
+|---|---|
+| A higher limit for a stripe's last copy: 33% in place of 25% | It needs no further stripe. Rejected, because the 25% are a promise to the neighbors, and an operator can already choose it with `keel cluster recovery` |
+| Stripes of 32 GiB | Not run. They add 60% to the stripes, and the volumes above 1 TiB keep larger ones, because a volume has at most 32 |
+| Stripes of 48 GiB (chosen) | The largest round size whose copy, 14.1 minutes, is below the target |
+
+Minutes from the loss to a swap; a node's include the timeout of 10. Rows 2 and 3 each add to the previous one.
+
+| Change | Disk: mean | 90% | Last | Node: mean | 90% | Last |
+|---|---|---|---|---|---|---|
+| Before | 18.8 | 19 | 38 | 33.4 | 47 | 95 |
+| 48 GiB, and count the stripes that a store shares with a node in both directions | 18.0 | 27 | 43 | 29.1 | 38 | 56 |
+| Count pairs of stores too, ignore a node's first shared stripe, and compare up to 24 stores while the best repeats a pair | 14.7 | 17 | 32 | 29.7 | 38 | 59 |
+
+- **The node's queue was an asymmetry.** The second replica avoided a store that already shared stripes with the first one's node. Nothing kept the first
+  one's store from sharing five with the second one's node.
+- **Fixing that made the disks worse,** which I had not expected. A store has 213 partners among 400 nodes, so two thirds of all candidates share one
+  stripe with the node in some direction. That drowned the pairs of stores, which decide a disk's rebuild, and a quarter of its copies shared a source.
+- The model now takes a copy's end within its step of a minute, which accounts for about 0.5 of the first row's minutes.
+
+**The price** is 27% more stripes for new volumes: 339,304 in place of 267,886. The controllers' memory grows with them, and so does the number of volumes
+that two simultaneous failures hit: a power loss that leaves 4 of 400 nodes dead destroys 25 volumes with two copies in place of 20. The annual risk from independent
+failures stays at 3%, since unreadable bits dominate it. So this buys the target, and no durability. Existing volumes keep their stripes.
+
 ## Calibration
 
-The model assumes that a copy runs at its limit. On a real cluster of six nodes (`ram` media, the `nvme` profile, blocking shards, a machine at a
-load of about 80), a replica of 512 MiB was wiped three times. At the model's limit of 61 MB/s, which gives 8.7 s, each copy took 9.4 s from the candidate to the swap, as
-seen by a polling client. At 256 MiB/s they took 2.2 to 3.0 s in place of 2.0. The candidate came at most 0.6 s after the node was stopped.
-Nothing of the size of a real disk
-was copied, and on a saturated shard a copy falls to its reservation, a fifth of the limit.
+`bench/rebuild` wipes one of three nodes (`ram` media, the `nvme` profile, blocking shards) at the model's limit of 61.4 MB/s. The machine had a load of 85.
 
-## Not changed
+| Copies | At the limit, s | From the loss to the last swap, s |
+|---|---|---|
+| One of 128 MiB | 2.2 | 3.1 |
+| One of 2 GiB | 35.0 | 36.4 |
+| Two of 512 MiB to one store | 17.5 | 18.5 |
 
-Stripes of 32 GiB would halve the limit, but add 60% to the stripes of the fleet, and so to its records and to the volumes that two failures
-hit. `keel cluster recovery` can raise the limit instead: at 33% in place of 25%, the mean is below 15 minutes.
+That is 0.9 s for each copy and 98.7% of the limit, and two copies share a store's limit without a loss. The model uses 1 s and 98.5%. Nothing of the size of a real disk
+was copied, and the shards were idle: on a saturated one, a copy falls to its reservation, a fifth of the limit.
