@@ -7,9 +7,11 @@
 #include <future>
 
 #include "common/logging/log.h"
+#include "common/reactor/interface_name.h"
 #include "common/reactor/thread.h"
 #include "data_plane/media/calibration.h"
 #include "keel/status.h"
+#include "node/core_capacity.h"
 #include "node/cpu_calibration.h"
 #include "node/shard_device.h"
 
@@ -18,11 +20,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The calibration has warm caches and several requests in each packet. With hundreds of clients,
-// each request arrives alone and takes about 14 us, and a core keeps every budget with a node down
-// only up to this capacity. A read takes two requests. See
-// journal/bugs/fully-booked-cluster-misses-budget.md.
-constexpr std::uint64_t kCoreIopsMax = 60'000;
+// The calling thread must be in the shard's network namespace. An address without an interface of
+// its own is one of the loopback network.
+std::size_t get_mtu_bytes(const Endpoint& endpoint) {
+  return reactor::get_interface_mtu(reactor::find_interface_name(endpoint).value_or("lo"));
+}
 
 // Returns the same value for the files of one file system, and for the partitions of one disk.
 std::optional<std::string> identify_disk(const fs::path& path) {
@@ -37,7 +39,7 @@ std::optional<std::string> identify_disk(const fs::path& path) {
 
 ShardResources build_resources(const NodeConfig& node, const media::DeviceOptions& device_options,
                                const media::CpuCosts& cpu_costs,
-                               const media::MediaCosts& disk_costs) {
+                               const media::MediaCosts& disk_costs, std::uint64_t core_iops) {
   std::vector layers{disk_costs};
   std::uint64_t iops_min = node.capacity_iops ? 0 : node.capacity_iops_min;
   std::uint64_t write_iops = media::get_bookable_write_iops(disk_costs);
@@ -53,11 +55,11 @@ ShardResources build_resources(const NodeConfig& node, const media::DeviceOption
   }
   const qos::CostModel model = media::build_cost_model(cpu_costs, layers, node.capacity_iops);
   const std::uint64_t iops =
-      node.capacity_iops.value_or(std::min({model.get_capacity_iops(), kCoreIopsMax, write_iops}));
+      node.capacity_iops.value_or(std::min({model.get_capacity_iops(), core_iops, write_iops}));
   return {.device_options = device_options,
           .cost_model = model,
           .device_model = media::build_cost_model({}, layers, {}),
-          .rates = {kCoreIopsMax, write_iops, model},
+          .rates = {core_iops, write_iops, model},
           .capacity_iops = std::max(iops, iops_min),
           .overcommitted_iops = std::max(iops, iops_min) - iops,
           .capacity_iops_min = node.capacity_iops.value_or(iops_min)};
@@ -131,7 +133,9 @@ ShardResources ResourcePlanner::determine_resources(std::size_t shard_index) {
     }
     costs = media::split_costs(*calibration->costs, shard_count);
   }
-  ShardResources resources = build_resources(node_, devices[device_index], cpu_costs_, costs);
+  ShardResources resources =
+      build_resources(node_, devices[device_index], cpu_costs_, costs,
+                      get_core_iops_max(node_.network, shard, get_mtu_bytes(shard.endpoint)));
   resources.calibration = calibration;
   return resources;
 }

@@ -42,7 +42,8 @@ class ResourcePlanner {
   // Measures the CPU, and accesses no disk. `node` must outlive the planner.
   ResourcePlanner(const NodeConfig& node, std::vector<unsigned> background_cpus);
 
-  // Any thread may call it. A disk that fails or hangs affects only the calls for its own shards.
+  // Any thread in the shard's network namespace may call it. A disk that fails or hangs affects
+  // only the calls for its own shards.
   ShardResources determine_resources(std::size_t shard_index);
 
  private:

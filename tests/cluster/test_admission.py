@@ -37,4 +37,4 @@ def test_default_cluster_admits_a_few_premium_volumes(cluster):
 
 def test_four_cores_sell_only_what_keeps_the_budgets_with_hundreds_of_clients(start_cluster):
     cluster = start_cluster(media="ram")
-    assert cluster.query_json("cluster", "status")["reservable_iops"] <= 75_000
+    assert cluster.query_json("cluster", "status")["reservable_iops"] <= 100_000

@@ -132,3 +132,10 @@ def test_node_names_a_missing_privilege_or_queue(start_cluster):
     config_path.write_text(config_path.read_text() + "xdp_queue = 1000\n")
     result = run_command(*command, expected_exit_code=1)
     assert "queue 1000 on eth0" in result.stderr and "the queue must exist" in result.stderr
+
+
+@pytest.mark.parametrize("network", ["udp", "xdp"])
+def test_cores_sell_less_if_a_block_needs_several_packets(start_cluster, network):
+    """Each shard reads the MTU of its own interface, in its own network namespace."""
+    cluster = start_cluster(network=network, mtu=1500, media="ram", nodes=3)
+    assert cluster.query_json("cluster", "status")["capacity_iops"] <= 3 * 60_000

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <ifaddrs.h>
+#include <sys/ioctl.h>
 
 #include "common/reactor/file_descriptor.h"
 #include "common/reactor/socket_address.h"
@@ -23,6 +24,19 @@ std::optional<std::string> find_interface_name(const Endpoint& endpoint) {
     return label.substr(0, label.find(':'));
   }
   return std::nullopt;
+}
+
+ifreq query_interface(const std::string& name, unsigned long request) {
+  const FileDescriptor descriptor{socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
+  ifreq result{};
+  name.copy(result.ifr_name, IFNAMSIZ - 1);
+  if (ioctl(descriptor.get(), request, &result) != 0)
+    throw_system_error("query the network interface", name);
+  return result;
+}
+
+std::size_t get_interface_mtu(const std::string& name) {
+  return query_interface(name, SIOCGIFMTU).ifr_mtu;
 }
 
 }  // namespace keel::reactor

@@ -7,7 +7,6 @@
 
 #include <system_error>
 
-#include "common/reactor/file_descriptor.h"
 #include "common/reactor/interface_name.h"
 #include "keel/status.h"
 
@@ -21,28 +20,20 @@ std::string get_interface_name(const Endpoint& endpoint) {
                           format_address(endpoint)));
 }
 
-ifreq query_interface(const std::string& name, unsigned long request) {
-  const reactor::FileDescriptor descriptor{socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
-  ifreq result{};
-  name.copy(result.ifr_name, IFNAMSIZ - 1);
-  if (ioctl(descriptor.get(), request, &result) != 0)
-    reactor::throw_system_error("query the network interface", name);
-  return result;
-}
-
 }  // namespace
 
 Interface find_interface(const Endpoint& endpoint) {
   Interface interface = {.name = get_interface_name(endpoint)};
-  const sockaddr hardware_address = query_interface(interface.name, SIOCGIFHWADDR).ifr_hwaddr;
+  const sockaddr hardware_address =
+      reactor::query_interface(interface.name, SIOCGIFHWADDR).ifr_hwaddr;
   if (hardware_address.sa_family != ARPHRD_ETHER) {
     throw Error(StatusCode::kInvalidArgument,
                 fmt::format("cannot use AF_XDP for {}: its interface {} is not Ethernet",
                             format_address(endpoint), interface.name));
   }
   std::memcpy(interface.mac_address.data(), hardware_address.sa_data, sizeof(MacAddress));
-  interface.index = query_interface(interface.name, SIOCGIFINDEX).ifr_ifindex;
-  interface.mtu_bytes = query_interface(interface.name, SIOCGIFMTU).ifr_mtu;
+  interface.index = reactor::query_interface(interface.name, SIOCGIFINDEX).ifr_ifindex;
+  interface.mtu_bytes = reactor::get_interface_mtu(interface.name);
   return interface;
 }
 

@@ -72,7 +72,8 @@ TEST_F(ShardResourcesTest, LargeStoreIsBookedAsFullUnlessItsCapacityIsConfigured
   node_.media = MediaKind::kRam;
   const ShardResources resources = get_resources();
   EXPECT_EQ(resources.book_full_store(node_, 1 << 20).capacity_iops, resources.capacity_iops);
-  EXPECT_LT(resources.book_full_store(node_, kLargeBlockCount).capacity_iops, 52'000);
+  EXPECT_LT(resources.book_full_store(node_, kLargeBlockCount).capacity_iops,
+            0.86 * resources.rates.core_iops);
   node_.capacity_iops = 300'000;
   EXPECT_EQ(get_resources().book_full_store(node_, kLargeBlockCount).capacity_iops, 300'000);
 }
@@ -87,9 +88,21 @@ TEST_F(ShardResourcesTest, FlashIsSoldAtAQuarterOfItsPeakWriteRate) {
 
 TEST_F(ShardResourcesTest, OnlyAConfiguredCapacityExceedsTheLimitOfACore) {
   node_.media = MediaKind::kRam;
-  EXPECT_LE(get_resources().capacity_iops, 60'000);
+  EXPECT_LE(get_resources().capacity_iops, 80'000);
   node_.capacity_iops = 300'000;
   EXPECT_EQ(get_resources().capacity_iops, 300'000);
+}
+
+TEST_F(ShardResourcesTest, LimitOfACoreFollowsTheShardsNetwork) {
+  node_.media = MediaKind::kRam;
+  node_.shards[1].endpoint = parse_endpoint("127.0.0.2:1");  // No interface has it as its own.
+  EXPECT_EQ(get_resources().rates.core_iops, 80'000);
+  node_.network = NetworkKind::kXdp;
+  EXPECT_EQ(get_resources().rates.core_iops, 100'000);
+  node_.shards[0].xdp_transmit_cpu = 1;
+  EXPECT_EQ(get_resources().rates.core_iops, 100'000);
+  node_.shards[1].xdp_transmit_cpu = 2;
+  EXPECT_EQ(get_resources().rates.core_iops, 168'000);
 }
 
 }  // namespace
