@@ -24,7 +24,7 @@ Json = dict[str, Any]
 BENCH_DIRECTORY = Path(__file__).resolve().parent
 SCENARIO_DIRECTORY = BENCH_DIRECTORY / "scenarios"
 AGENT_START_TIMEOUT_SECONDS = 30
-# The scenarios reserve up to 190,000 IOPS of four cores, twice what admission accepts by default.
+# The main job reserves 191,750 IOPS of four cores, twice what admission accepts on kernel UDP.
 SCENARIO_CAPACITY_IOPS = 160_000
 CLONE_NEWNET = 0x40000000
 
@@ -206,15 +206,13 @@ def apply_node_settings(keel: Path, directory: Path, settings: Json,
 def run_cluster(keel: Path, cpu_plan: CpuPlan, *, media: str = "ram", profile: str = "nvme",
                 cores_per_node: int = 1, up_options: Sequence[str] = (),
                 node_settings: Json | None = None,
-                has_default_capacity: bool = False) -> Iterator[Path]:
+                has_default_capacity: bool = True) -> Iterator[Path]:
     """Yields the directory of a cluster with cpu_plan.node_count storage cores in all.
 
     `up_options` are further options of `keel dev up`, and `node_settings` keys of node.toml.
-    Unless `has_default_capacity` is set, admission books SCENARIO_CAPACITY_IOPS of a shard whose
-    capacity only its core limits.
+    Without `has_default_capacity`, admission books at least SCENARIO_CAPACITY_IOPS of a shard.
     """
-    if (not has_default_capacity and media == "ram" and profile != "flash"
-            and not any(option.startswith("--capacity-iops-min") for option in up_options)):
+    if not has_default_capacity:
         up_options = [*up_options, f"--capacity-iops-min={SCENARIO_CAPACITY_IOPS}"]
     with exclude_other_runs(), tempfile.TemporaryDirectory(prefix="keel-bench-") as directory:
         try:

@@ -39,6 +39,7 @@ of its time; the [manual](../README.md#documentation) describes the present.
 
 - [How much can be reserved, and what broke the promise at 100%](reservable-iops.md)
 - [What a shard offers to admission](capacity-calibration.md)
+- [What a core sells on each network](admission-by-back-end.md)
 - [What an agent admits, and its memory](agent-admission.md)
 - [`busy` by time](busy-by-time.md)
 - [Ten times the peak](sustained-overload.md)
@@ -51,6 +52,7 @@ of its time; the [manual](../README.md#documentation) describes the present.
 
 - [The cost of a lone request](lone-requests.md)
 - [A short path for a lone request](short-path.md)
+- [A shard receives in stages](staged-receive.md)
 - [Datagrams beside TCP](datagrams.md)
 - [The packet port, and AF_XDP](af-xdp.md)
 - [One transport, and the switch to it](one-transport.md)

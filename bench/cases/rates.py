@@ -81,7 +81,8 @@ def run_cluster(arguments: argparse.Namespace, case: str, interface: str,
     profile = {"channels": 16 // slowdown, "bandwidth": 2_000_000_000 // slowdown}
     with harness.run_cluster(
             arguments.keel, cpu_plan, up_options=[f"--qos-algorithm={arguments.qos_algorithm}"],
-            node_settings={"profile": profile} if slowdown > 1 else None) as directory:
+            node_settings={"profile": profile} if slowdown > 1 else None,
+            has_default_capacity=False) as directory:
         if not agent_core_count:
             run_keel(arguments, directory, "dev", "kill", "agent", f"--directory={directory}")
         yield Cluster(arguments, directory, cpu_plan, worker_count, interface, read_share)

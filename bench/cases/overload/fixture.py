@@ -119,8 +119,8 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def run_cluster(arguments: argparse.Namespace, scale: Scale,
-                node_settings: Json | None = None) -> Iterator[Cluster]:
+def run_cluster(arguments: argparse.Namespace, scale: Scale, node_settings: Json | None = None,
+                has_default_capacity: bool = True) -> Iterator[Cluster]:
     is_nbd = arguments.interface == "nbd"
     cpu_plan = harness.plan_cpus(
         arguments.cpus, scale.node_count,
@@ -128,9 +128,11 @@ def run_cluster(arguments: argparse.Namespace, scale: Scale,
         aggressor_agent_core_count=scale.aggressor_agent_core_count if is_nbd else 0)
     profile = {"channels": scale.device_channel_count,
                "bandwidth": scale.device_channel_count * CHANNEL_BYTES_PER_SECOND}
+    # Smaller devices do not admit the victims once their stores are booked as full.
+    has_default_capacity &= scale.device_channel_count == Scale.device_channel_count
     with contextlib.ExitStack() as stack:
         directory = stack.enter_context(harness.run_cluster(
-            arguments.keel, cpu_plan,
+            arguments.keel, cpu_plan, has_default_capacity=has_default_capacity,
             node_settings={"profile": profile, **(node_settings or {})},
             up_options=[f"--qos-algorithm={arguments.qos_algorithm}"]))
         cluster = Cluster(arguments, directory, cpu_plan, ["--interface", arguments.interface])
