@@ -98,3 +98,10 @@ None closes the gap, so a core now books at most 30,000, which is below the lowe
 Six further rounds through vhost-user met every reservation, with a p99 of 0.2 to 1.2 ms for well-behaved volumes.
 
 A `perf record` at 2,500 Hz was left running by mistake on the measured CPUs, so all figures of this section include its overhead.
+
+## Reservations above one core
+
+With [helpers](several-cores.md), the home keeps 23% of a request through vhost-user-blk, so it books a quarter. A socket export adds a whole request as
+before, which leaves NBD and NVMe 24,000 IOPS in place of 15,000. Each helper books all that one stripe may get under skew, which is the reservation up to a core's
+capacity. Booking only its even share would let other volumes in, and a hot stripe would take their time. A volume with booked helpers keeps them when it is
+idle, because it would otherwise miss its reservation in the 40 ms in which a load starts.

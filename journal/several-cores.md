@@ -1,1 +1,88 @@
 # One volume on several cores
+
+**Problem.** One core served a volume, however many the agent had: 220,000 to 260,000 reads a second, against a target of a million.
+[Idle cores that sent its packets](send-offload.md) helped only writes. [The design page](../docs/design/client.md) describes the result.
+
+## Where the one core's time went
+
+`perf` on the agent, with 30 stripes at depth 512 through vhost-user-blk, on a busy EPYC guest:
+
+| Share of the core | Reads, 223,000 a second | Writes, 152,000 |
+|---|---|---|
+| The export | 11% | 10% |
+| Caps, accounting, the scheduler | 12% | 13% |
+| Pieces, overlaps, holders | 17% | 6% |
+| The transport | 13% | 9% |
+| Ciphers and checksums | 24% | 32% |
+| The kernel | 18% | 27% |
+
+Only the first two rows need the whole volume. They took 1 µs a read, in a cache that the others kept flushing. So one core could keep
+them for about a million requests a second, if everything else left it.
+
+## Options
+
+| Question | Chosen | Rejected, by reasoning alone |
+|---|---|---|
+| What moves | All below the scheduler, by stripe | Only the cipher and the sockets: the holders stay, and with them 40% of a read. A pipeline on each core, with cap tokens in batches: it scales further, but caps, the barrier of a group snapshot and the order across queues all become distributed |
+| Control steps | The home waits for its helpers | Messages: `stop`, `resume` and the markers each rely on nothing happening in between, and would each need a state machine. A pause of all cores: one descheduled helper would stall the others' neighbors |
+| Deadlock of such waits | A waiting core runs the calls of others. That is safe wherever it could have done the same to its own holders | A core is either a home or a helper: two booked volumes could not share cores |
+| Moving a stripe | The same `Holder` closes its channels, as an idle one does, and is rebound | A new holder from a copy of the state: a forgotten field is a silent error. A new lease: it needs a controller |
+| The queue | Two vectors that are exchanged under `try_lock` | A ring has the same two cache misses for a batch, but is bounded, and its sender needs an overflow list |
+| The reservation | Each core has all of it, and charges the volume's service on the others, with the counters that the shards use | A share for each core fails under skew |
+
+## Results
+
+`bench/vhost --case large` on a quiet guest with 32 vCPUs of an EPYC of family 25. The first series had the home without stripes. Each cell has three runs of 3 s,
+and the one core one run:
+
+| Through vhost-user-blk | One core | Six cores | The home was busy | The helpers |
+|---|---|---|---|---|
+| 4 KiB reads, kIOPS | 221 | 833, 872, 972 | 83 to 89% | 87 to 98% |
+| 4 KiB writes | 160 | 496, 553, 539 | 55 to 66% | 78 to 98% |
+| 1 MiB reads, GB/s | 1.6 | 6.3, 5.9, 6.1 | 10 to 11% | 82 to 100% |
+| 1 MiB writes | 0.89 | 2.9, 3.1, 3.0 | 6 to 8% | 72 to 99% |
+
+## Mistakes
+
+- **The home had no stripes** once there were two helpers. With 1 MiB requests it was 6 to 15% busy. It now takes stripes by the measured utilizations.
+- **The last helper left only below 60%** of a core for both. A loop of depth 1 is near that, so a volume probably kept a helper after a burst: its
+  p50 was 2 and 4 µs higher. The bound is now 80%.
+- **A helper runs between two calls of its home.** A new lease replaces the holders in one call and resubmits the pieces in a later one, so a newer write
+  could have passed an older one. `Executor::hold_pieces` prevents it. Without that line, 3,000 seeds still passed, although the simulator polls
+  helpers between calls. A directed test now polls the helper after each call in turn.
+- **The load generator was the limit.** A worker of `keel bench` has whole volumes and copies each block, so `keel_guest_load` has a thread for each queue.
+
+Every third seed of the simulator has three helpers, which stall at random, and moves the stripes with every twentieth request. It found no error in the
+design. It detects three of the five mutations in `several_cores.toml` within 34 seeds, and directed tests detect the others.
+
+## 64 TiB
+
+A stripe keeps its limit of 16 TiB, which is the store's format, and a volume its 32 stripes, because a restore writes them in one etcd transaction. So only
+the checks changed. The largest volume has stripes of 2 TiB, and one store needs that much longer to rebuild one.
+
+Eight stripes on five helpers gave 821,000 reads a second and 5.3 GB/s, against 833,000 to 972,000 and 5.9 to 6.3 with 32. So a high cap now gives more
+stripes than the cluster has shards.
+
+One run on four `ram` nodes that block when idle, on an overloaded guest. The device was a loop device on `nbdfuse`, and both volumes had 32 stripes:
+
+| Seconds | 1 TiB | 64 TiB |
+|---|---|---|
+| Create; attach | 0.05; 0.11 | 0.10; 0.09 |
+| `mkfs.xfs`; with `-K` | 1.2 | **64**; 0.4 |
+| `mkfs.ext4`; with `-E nodiscard` | 0.9 | **62**; 12 |
+| Snapshot | 0.11 | 0.10 |
+| `nbdinfo --map` of both file systems' blocks | 0.16 | 7.8 |
+| Resync of a node that missed 20,000 random writes | 0.9 | 1.1 |
+| Delete; until the space is free | 0.08; 2 | 0.07; 2 |
+
+The volumes were nearly empty, so this shows only that no step depends on the size. The time of `mkfs` is its discard, which the loop device cuts into 16,385
+unaligned requests, one at a time. An aligned trim of 4 GiB took 1 ms.
+
+## vhost-user-blk still completes a queue in order
+
+A migration can switch while QEMU is disconnected from the agent. The destination then has only the guest's memory, and repeats all requests after the used
+index ([the bug](bugs/migration-with-agent-down.md)). So at every instant the rings alone must show which requests are incomplete, and ordering only during a
+migration is not enough. The rings have two spare bytes, and a bitmap needs 128.
+
+One way remains: before it completes a request out of order, the agent could move that request's entry to the front of the available ring. The incomplete
+ones would then always be the last. It was not built. virtio lets only the driver write that ring, and a crash between the two stores leaves a ring that only Keel can repair.

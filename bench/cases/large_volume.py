@@ -20,6 +20,9 @@ SIZE = "256GiB"  # With these caps, it has 32 stripes by default.
 WORKING_SET = "256MiB"
 INTERFACES = ["vhost", "nvme"]
 NVME_TARGET_SHARE = 0.5
+CAPPED_IOPS = 300_000  # More than one core serves, and less than one worker of `keel bench` sends.
+LARGE_GROUP: Json = {"name": "large", "role": "aggressor", "size": SIZE, "working_set": WORKING_SET,
+                     "limit_iops": LIMIT_IOPS, "limit_bandwidth": LIMIT_BANDWIDTH}
 
 
 @dataclasses.dataclass(frozen=True)
@@ -80,23 +83,24 @@ class LargeVolume:
                  "value": load.convert_rate(float(rate))}
                 for start, rate in map(str.split, output.splitlines())]
 
-    def run_bench(self, load: Load, interface: str) -> list[Json]:
-        """Like run_guest, with one worker of `keel bench`."""
+    def run_scenario(self, interface: str, groups: list[Json]) -> list[Json]:
+        """Returns the phases of reads and of writes. Each group has a worker."""
         scenario = self.directory / "scenario.toml"
         scenario.write_text(harness.format_toml({
-            "group": [{"name": "large", "role": "aggressor", "size": SIZE,
-                       "limit_iops": LIMIT_IOPS, "limit_bandwidth": LIMIT_BANDWIDTH,
-                       "working_set": WORKING_SET, "depth": load.depth,
-                       "connections": 1 if load.depth == 1 else 8,
-                       "request_size": f"{load.request_bytes}B",
-                       "sequential": load.is_sequential}],
+            "group": [group | {"workers": str(index)} for index, group in enumerate(groups)],
             "phase": [{"name": f"reads-{share}", "read_share": share, "warm_up": "600ms",
                        "duration": f"{self.arguments.seconds}s"} for share in (1, 0)]}))
-        cpu_plan = dataclasses.replace(self.cpu_plan, workers=self.cpu_plan.workers[:1])
-        report = harness.run_bench(self.arguments, self.directory, cpu_plan, scenario,
-                                   [f"--interface={interface}"])
+        cpu_plan = dataclasses.replace(self.cpu_plan, workers=self.cpu_plan.workers[:len(groups)])
+        return list(harness.run_bench(self.arguments, self.directory, cpu_plan, scenario,
+                                      [f"--interface={interface}"])["phases"])
+
+    def run_bench(self, load: Load, interface: str) -> list[Json]:
+        """Like run_guest, with one worker of `keel bench`."""
+        phases = self.run_scenario(interface, [LARGE_GROUP | {
+            "depth": load.depth, "connections": 1 if load.depth == 1 else 8,
+            "request_size": f"{load.request_bytes}B", "sequential": load.is_sequential}])
         return [phase | {"value": load.convert_rate(phase["total"]["iops"]) if load.targets
-                         else phase["total"]["latency"]["p50_us"]} for phase in report["phases"]]
+                         else phase["total"]["latency"]["p50_us"]} for phase in phases]
 
     def measure_load(self, load: Load, interface: str, core_count: int) -> list[Json]:
         """Adds the utilization of each agent core and of the busiest shard to the phases."""
@@ -136,6 +140,20 @@ class LargeVolume:
             cores = " ".join(f"{100 * share:.0f}" for share in last_phase["cores"])
             yield Figure(label, f"busy %: cores {cores}; shard", 100 * last_phase["shard"])
 
+    def check_promises(self) -> Iterator[Figure]:
+        """A capped volume shares each of its cores with a premium neighbor."""
+        self.restart_agent(AGENT_CORE_COUNT)
+        phases = self.run_scenario("vhost", [
+            LARGE_GROUP | {"limit_iops": CAPPED_IOPS, "depth": 512, "connections": 8},
+            {"name": "neighbor", "count": AGENT_CORE_COUNT, "tier": "premium",
+             "working_set": "8MiB", "rate_iops": 2000}])
+        for operation, phase in zip(["read", "write"], phases):
+            label, large = f"large capped {operation}s, vhost", phase["groups"][0]["total"]
+            yield Figure(label, "mean / cap", large["iops"] / CAPPED_IOPS, minimum=0.95)
+            yield Figure(label, "highest 1 s / cap", large["iops_cap_ratio"], maximum=1.05)
+            yield Figure(label, "neighbors' p99 / budget",
+                         phase[f"worst_{operation}_pool"]["budget_ratio"], maximum=1)
+
 
 def run_case(arguments: argparse.Namespace) -> Iterator[Figure]:
     cpu_plan = harness.plan_cpus(arguments.cpus, NODE_COUNT, GUEST_CPU_COUNT, AGENT_CORE_COUNT)
@@ -145,3 +163,5 @@ def run_case(arguments: argparse.Namespace) -> Iterator[Figure]:
             if interface in (arguments.interface or INTERFACES):
                 for load in LOADS:
                     yield from volume.compare_core_counts(load, interface)
+                if interface == "vhost":
+                    yield from volume.check_promises()

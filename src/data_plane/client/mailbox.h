@@ -16,7 +16,7 @@ template <typename Item, typename Summary>
 class Mailbox {
  public:
   // Only the sender may call these.
-  void add_item(Item&& item) { staged_.push_back(std::move(item)); }
+  void add_item(Item item) { staged_.push_back(std::move(item)); }
   bool has_staged_items() const { return !staged_.empty(); }
   // Sends the added items, if any, and `summary`. Returns false if the call must be repeated,
   // because the receiver is taking a batch.

@@ -130,7 +130,7 @@ void ExecutorLink::start_piece(PieceDescriptor descriptor) {
     ++conforming_piece_count_;
     conforming_priority_ = descriptor.priority;
   }
-  mailboxes.pieces.add_item(std::move(descriptor));
+  mailboxes.pieces.add_item(descriptor);
 }
 
 void ExecutorLink::send_batch() {

@@ -138,7 +138,7 @@ CoreAdmission::Plan CoreAdmission::plan_booking(const Demand& demand,
   const std::uint64_t home_free_iops = get_free_iops(home_index, replaced_shares);
   const std::uint64_t single_iops =
       std::min(reservation_iops, home_free_iops / get_booked_iops(1, protocol));
-  const Plan single_plan{single_iops, {{home_index, get_booked_iops(single_iops, protocol)}}};
+  Plan single_plan{single_iops, {{home_index, get_booked_iops(single_iops, protocol)}}};
   if (get_booked_iops(reservation_iops, protocol) <= capacity_iops_) return single_plan;
 
   // The present helpers come first, so that no stripe has to move.
