@@ -6,7 +6,7 @@ lone requests as one on kernel UDP.
 ## The load to allow for
 
 With two copies, a reserved IOPS books 3.21 of capacity. The worst load is that of four nodes of which one is down: every request is
-two exchanges, and the three other cores get 2.67 exchanges for each IOPS that a core has sold. At 30% reads, 65% of them carry a block. Larger clusters
+two exchanges, and the three other cores get 2.67 exchanges for each IOPS that a core has sold. At 30% reads, 85% of them carry a block. Larger clusters
 have less. `bench/fan-in --case limit --node-down --read-percent 30` offers that load from 300 clients.
 
 ## Measurements
