@@ -40,6 +40,7 @@ And the schedulers' tuned durations cost nothing here: all of `qos` has 0.3 µs.
 | Prefetch a `ram` block at its submission: 12 lines; all 64 | | +0.6%; +1.5% | No |
 | Non-temporal stores for `ram` writes | | +0.7% | No |
 | Prefetch the key into L2 instead of L1 | | +0.8 to 1.9% | No |
+| Vector loops in place of glibc's `rep movsb` for the three copies of a block | | +4% | No |
 
 The earlier attempt at stages had found nothing, although it is the largest gain here. It ran at a load whose batches had few packets, which is the
 likely reason. Stages apply only to consecutive packets of different connections, so a bulk transfer is still decrypted just
