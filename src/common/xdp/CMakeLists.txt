@@ -1,7 +1,8 @@
 keel_add_library(xdp keel_reactor PkgConfig::xdp PkgConfig::bpf)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   # A prefetch for writing otherwise only reads. CPUs without the instruction ignore it.
-  set_source_files_properties(socket.cc PROPERTIES COMPILE_OPTIONS -mprfchw)
+  set_source_files_properties(socket.cc PROPERTIES COMPILE_OPTIONS -mprfchw
+                                                   SKIP_PRECOMPILE_HEADERS ON)
 endif()
 
 # program.cc embeds the object file. libbpf reads the maps' types from the BTF that -g adds.
