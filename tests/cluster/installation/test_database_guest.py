@@ -237,8 +237,8 @@ def test_qemu_boots_with_the_documented_commands(cluster, tmp_path):
     scripts = [script for script in re.findall(r"```sh\n(.*?)```", MANUAL, re.S)
                if "qemu-system-x86_64 -accel kvm" in script]
     cluster.create_volume("orders", IMAGE_SIZE)
-    run_command("qemu-img", "create", "-f", "qcow2", "-F", "raw",
-                "-b", IMAGE_DIRECTORY / "root.raw", tmp_path / "debian.qcow2")
+    run_command("qemu-img", "convert", "-f", "raw", "-O", "qcow2", IMAGE_DIRECTORY / "root.raw",
+                tmp_path / "debian.qcow2")
     for protocol, script in zip(["vhost", "nbd"], scripts, strict=True):
         # The image has no boot loader.
         options = shlex.join([
