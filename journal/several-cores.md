@@ -42,6 +42,18 @@ and the one core one run:
 | 1 MiB reads, GB/s | 1.6 | 6.3, 5.9, 6.1 | 10 to 11% | 82 to 100% |
 | 1 MiB writes | 0.89 | 2.9, 3.1, 3.0 | 6 to 8% | 72 to 99% |
 
+## What stands in the way
+
+| Load | The full core | Its time |
+|---|---|---|
+| 4 KiB through vhost-user-blk | The helpers, and for reads nearly the home | A helper needs 5 µs for a read, where one core alone needs 3.5 for that part. It has a fifth of the requests in flight, and so probably shorter batches |
+| 1 MiB writes | The helpers | 50% in the kernel, which sends two copies; 35% in XTS and twice OCB; 11% in Keel |
+| 1 MiB reads | The helpers | 41% in the kernel, 34% in ciphers and checksums, 20% in Keel |
+| Reads through NVMe/TCP | The home, at 99%, while the helpers are half idle | 67% in the kernel's TCP for 4 KiB, and 92% for 1 MiB |
+
+The profiles are from an overloaded guest. Six times one core is 5.3 GB/s of writes on this CPU, so that target needs a cheaper byte: AF_XDP on the agent, or no second
+encryption of blocks that are already ciphertext. NVMe/TCP needs its queues' sockets on the helpers, with one more pair of mailboxes for commands and replies.
+
 ## Mistakes
 
 - **The home had no stripes** once there were two helpers. With 1 MiB requests it was 6 to 15% busy. It now takes stripes by the measured utilizations.
