@@ -42,6 +42,13 @@ and the one core one run:
 | 1 MiB reads, GB/s | 1.6 | 6.3, 5.9, 6.1 | 10 to 11% | 82 to 100% |
 | 1 MiB writes | 0.89 | 2.9, 3.1, 3.0 | 6 to 8% | 72 to 99% |
 
+A small volume does pay a little, for the messages and the pipeline's new classes. `bench/request-path --case counts` before and after the change:
+
+| A lone request on the client | Instructions | Cache lines of code | Of data |
+|---|---|---|---|
+| Read | 31,642 to 31,941 | 814 to 853 | 272 to 278 |
+| Write | 37,377 to 37,661 | 861 to 892 | 468 to 475 |
+
 ## What stands in the way
 
 | Load | The full core | Its time |
