@@ -10,7 +10,8 @@
 namespace keel::store {
 namespace {
 
-constexpr Duration kRetryInterval = 10min;
+constexpr Duration kRetryIntervalMin = 10min;
+constexpr Duration kRetryIntervalMax = 24h;
 // As many as a batch of garbage has.
 constexpr std::size_t kFreedBlockCountMax = kPageLoadCountMax * kLeafEntryCount;
 
@@ -179,7 +180,10 @@ Task LeakCollector::free_leaked_blocks() {
 
 Task LeakCollector::end_search(bool is_complete) {
   store_.may_have_leak = !is_complete || store_.has_new_leak;
-  retry_time_ = store_.io_queue.get_time() + kRetryInterval;
+  retry_interval_ = is_complete
+                        ? Duration{}
+                        : std::clamp(2 * retry_interval_, kRetryIntervalMin, kRetryIntervalMax);
+  retry_time_ = store_.io_queue.get_time() + retry_interval_;
   for (; !search_->regions.empty(); search_->regions.pop_back())
     co_await store_.runner.charge(kLookupCost);
   search_.reset();

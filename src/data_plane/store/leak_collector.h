@@ -42,6 +42,7 @@ class LeakCollector {
   std::deque<Address> retained_pages_;
   // After a failed search: the next one waits for this time, or for another discarded page.
   TimePoint retry_time_;
+  Duration retry_interval_{};
 };
 
 }  // namespace keel::store
