@@ -49,6 +49,7 @@ def main() -> None:
             text=True) as job:
         line = ""
         for line in job.stderr or []:
+            print(line, end="", file=sys.stderr, flush=True)
             if match := re.search(r"phase ((?:alone|contended)\S+)", line):
                 time.sleep(4)
                 directory, = glob.glob(f"{tempfile.gettempdir()}/keel-bench-*")
