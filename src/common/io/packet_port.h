@@ -25,6 +25,9 @@ class PacketPort {
   static constexpr std::size_t kPacketBytesMax = 8952;
   // After a batch of at least this many packets, more may wait. GRO can make a batch larger.
   static constexpr std::size_t kBatchPacketCount = 16;
+  // A server's port may let later packets overtake one that has this bit set in that byte.
+  static constexpr std::size_t kDeferrableByteIndex = 1;
+  static constexpr std::uint8_t kDeferrableMask = 0x80;
 
   virtual ~PacketPort() = default;
 

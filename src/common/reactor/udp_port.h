@@ -9,7 +9,8 @@
 namespace keel::reactor {
 
 // Returns a port on a kernel UDP socket that is bound to `endpoint`, or null if that fails. A
-// server's socket has many senders, so it uses Watch::poll_directly.
+// server's socket has many senders, so it uses Watch::poll_directly. It has a second one for
+// deferrable packets.
 std::unique_ptr<io::PacketPort> open_udp_port(Epoll& epoll, const Endpoint& endpoint,
                                               bool is_server);
 

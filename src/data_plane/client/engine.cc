@@ -9,6 +9,7 @@ namespace keel::client {
 namespace {
 
 constexpr unsigned kHoldersPerPollMax = 128;
+constexpr unsigned kTightestStepScale = 2;
 
 class PollingEngine final : public Engine {
  public:
@@ -88,7 +89,12 @@ class PollingEngine final : public Engine {
     qos::SelectableScheduler& scheduler = context_.scheduler;
     const TimePoint now = context_.core.get_time();
     const qos::Priority priority = scheduler.get_first_priority(now);
-    const Duration cost_max = context_.core.get_step_scale() * qos::CoreScheduler::kStepCost;
+    // Each step ends with a send to each shard, so short steps make a burst cost more. A long one
+    // must not delay a tighter tier. See journal/main-job-tail.md.
+    tightest_tier_.record(priority, now);
+    const bool is_tightest = priority != qos::Priority::kBulk && priority == tightest_tier_.get();
+    const Duration cost_max = (is_tightest ? kTightestStepScale : context_.core.get_step_scale()) *
+                              qos::CoreScheduler::kStepCost;
     Duration cost{};
     while (cost < cost_max && scheduler.get_first_priority(now) == priority) {
       qos::ScheduledRequest* slice = scheduler.dispatch_starved(now);
@@ -115,6 +121,7 @@ class PollingEngine final : public Engine {
 
   EngineContext context_;
   qos::Job issue_job_{[this] { return issue_slices(); }};
+  qos::RecentPriority tightest_tier_{rpc::kSweepInterval};
   TimePoint busy_poll_time_ = kNever;  // Of the last poll, if that had work.
   TimePoint load_start_time_;
   Duration busy_time_{};  // Since load_start_time_.

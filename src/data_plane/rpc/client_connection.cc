@@ -134,6 +134,9 @@ void ClientConnection::on_arrival(const Arrival& arrival) {
       }
     }
   }
+  if (last_deferrable_number_ &&
+      static_cast<std::int32_t>(header.received_below - *last_deferrable_number_) > 0)
+    last_deferrable_number_.reset();
   const std::uint32_t lost_count = arrival.ack.lost_packet_count;
   window_.record_packets(arrival.ack.acknowledged_packet_count + 1, lost_count);
   if ((header.flags & kFlagWindowFull) != 0 || sender_.is_window_full())
@@ -178,6 +181,13 @@ void ClientConnection::complete_header(PacketHeader& header) {
   if (is_path_long()) header.flags |= kFlagLongPath;
   if (get_sharing_delay() > kLongRoundTrip) header.flags |= kFlagLongQueue;
   if ((header.flags & kFlagWindowFull) != 0) window_.record_full_window();
+  static_assert(offsetof(PacketHeader, flags) == io::PacketPort::kDeferrableByteIndex &&
+                kFlagDeferrable == io::PacketPort::kDeferrableMask);
+  // A packet that overtook one of its own connection would make that count as lost.
+  if (sender_.has_bulk_in_flight() || last_deferrable_number_) {
+    header.flags |= kFlagDeferrable;
+    last_deferrable_number_ = header.number;
+  }
 }
 
 void ClientConnection::on_sweep() {
@@ -323,6 +333,7 @@ void ClientConnection::disconnect() {
   is_established_ = is_reset_due_ = false;
   awaits_probe_answer_ = is_last_probe_refused_ = was_probe_refused_ = false;
   server_status_ = 0;
+  last_deferrable_number_.reset();
   unanswered_counts_ = {};
   backoff_counts_ = {};
   late_since_ = std::min(late_since_, get_time());

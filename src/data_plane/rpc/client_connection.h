@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "data_plane/rpc/client.h"
 #include "data_plane/rpc/congestion_window.h"
@@ -138,6 +139,7 @@ class ClientConnection final : public Connection {
   TimePoint receive_time_;
   TimePoint absence_end_;  // The core last returned from missing a deadline then.
   std::uint32_t credit_bytes_ = CongestionWindow::kInitialBytes;
+  std::optional<std::uint32_t> last_deferrable_number_;  // Until the server has received it.
   std::uint16_t server_status_ = 0;
   std::uint8_t timeout_exponent_ = 0;  // From the server.
   // The probes that followed an unanswered one, less the replies. Each sweep halves it.

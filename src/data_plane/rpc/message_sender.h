@@ -67,6 +67,7 @@ class MessageSender {
 
   // Limits the bytes of bulk messages in flight. One packet may exceed it, so zero stops nothing.
   void set_window_bytes(std::uint32_t window_bytes) { window_bytes_ = std::max(window_bytes, 1U); }
+  bool has_bulk_in_flight() const { return bulk_bytes_in_flight_ > 0; }
   bool is_window_full() const { return bulk_bytes_in_flight_ >= window_bytes_; }
   std::uint32_t get_window_bytes() const { return window_bytes_; }
   bool has_lost_fragments() const { return !lost_fragments_.empty(); }

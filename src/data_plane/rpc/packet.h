@@ -58,6 +58,8 @@ inline constexpr Duration kLongRoundTrip = 1ms;
 inline constexpr int kSharingDelayDivisor = 8;
 // From the client: the path has such a queue that a reply may wait for a whole kLongRoundTrip.
 inline constexpr std::uint8_t kFlagLongQueue = 1U << 6;
+// From the client: the packets of other connections may overtake it in the server's host.
+inline constexpr std::uint8_t kFlagDeferrable = 1U << 7;
 // From the server: the bits from this one up say how often the client doubles its minimum timeout.
 inline constexpr int kTimeoutExponentShift = 5;
 inline constexpr int kTimeoutExponentMax = UINT8_MAX >> kTimeoutExponentShift;

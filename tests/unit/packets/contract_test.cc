@@ -115,6 +115,21 @@ TEST_P(PacketPortTest, LosesOnlyThePacketThatExceedsTheMtu) {
   expect_round_trip({20});
 }
 
+TEST_P(PacketPortTest, OtherPacketsOvertakeDeferrableOnesOnKernelUdp) {
+  if (GetParam().back_end != BackEnd::kUdp) GTEST_SKIP() << "this back end has one queue";
+  open_ports();
+  const Payload urgent(100);
+  Payload deferrable(100);
+  deferrable[io::PacketPort::kDeferrableByteIndex] = std::byte{io::PacketPort::kDeferrableMask};
+  std::vector<Payload> expected(40, deferrable);
+  // Packets that are sent together may stay together.
+  for (const Payload& payload : expected)
+    pair->get_client().send_payloads(pair->server_endpoint, {payload});
+  pair->get_client().send_payloads(pair->server_endpoint, {urgent});
+  expected.insert(expected.begin(), urgent);
+  EXPECT_EQ(pair->receive_unsorted_payloads(pair->get_server(), expected.size()), expected);
+}
+
 INSTANTIATE_TEST_SUITE_P(
     BackEnds, PacketPortTest,
     testing::Values(Configuration{BackEnd::kSimulator, 1500},

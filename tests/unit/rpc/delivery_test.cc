@@ -183,6 +183,29 @@ TEST_F(DeliveryTest, RequestThatWaitsInTheServerIsProbedRarelyAndNeverSentAgain)
   EXPECT_LE(get_client_statistics().probe_count, 140);
 }
 
+TEST_F(DeliveryTest, PacketsAreDeferrableFromABulkMessageUntilTheServerHasThemAll) {
+  connect();
+  std::vector<bool> marks;
+  world.network.set_packet_filter([&](const simulation::Packet& packet) {
+    if (packet.destination == echo.endpoint)
+      marks.push_back((read_header(packet).flags & kFlagDeferrable) != 0);
+    return true;
+  });
+  for (const Urgency urgency : {Urgency::kPrompt, Urgency::kBulk}) {
+    ASSERT_TRUE(caller.wait_until_answered());
+    caller.post_calls({.urgency = urgency});
+  }
+  // Each of these leaves within a round trip of the previous one.
+  for (int count = 0; count < 4; ++count) {
+    world.loop.run_for(35us);
+    caller.post_calls({});
+  }
+  ASSERT_TRUE(caller.wait_until_answered());
+  caller.post_calls({});
+  ASSERT_TRUE(caller.wait_until_answered());
+  EXPECT_THAT(marks, testing::ElementsAre(false, true, true, true, true, true, false));
+}
+
 class BusyServerTest : public RpcFixture {
  protected:
   // Leaves several batches of requests, with the probes of their timeouts, in the server's socket.
