@@ -14,7 +14,7 @@ three copies with two dead nodes. In `bench/failover`, 80 to 87% of the requests
 
 The kernel accepts that connection for a paused process, and refuses it without a rate limit for a dead one. The stream stays for
 60 s, so repeated stalls cost one `accept`. It carries no probe, which would overtake the packets in the shard's socket and have them
-repeated. Nothing authenticates a refusal, so it counts only after two rounds and with a quorum that is not late, and ends no connection. A firewall that rejects
+repeated. Nothing authenticates a refusal, so it counts only after the time of two rounds and with a quorum that is not late, and ends no connection. A firewall that rejects
 TCP thus makes every stall count as a failure.
 
 **Busy members delayed every verdict.** With real nodes at 70% of their peak, that alone reached only 92%, and the longest request took 418 ms
@@ -26,6 +26,9 @@ which voids it. They then also counted as late, and the end of that "outage" sta
 | At first | 1.6 to 66 | 57 to 73 |
 | Void rounds also lead to the TCP connection; only an outage of 10 ms restarts the rounds; a void round doubles the next | 1.6 to 2.8 | 44 to 63 |
 | The same without that doubling, which delayed hedges, and with a last round that may be shorter than its predecessor (chosen) | 1.6 to 2.7 | 41 to 59 |
+
+A trace on real nodes then showed void rounds of tens of milliseconds behind an overloaded quorum. So the TCP connection now opens three timeouts
+after the member became late, once any other member has answered. It also showed that [a remedy for storms](bugs/probe-storm.md) had lengthened the rounds.
 
 **A wrong test.** The first test passed without the change. A simulated host without power still sent the UDP packets of its
 destructors, so every "crash" and power loss since the switch of the transport had told the clients in order. Such a host is now silent.

@@ -44,7 +44,9 @@ like loss, and a lossy path has no backoff and learns no timeout.
 | Every 16 probes beyond the replies double the minimum timeout | 42,000 | 19 ms | At 30% loss, writes took 684 ms instead of under 400; a false failover |
 | Only probes whose answers took longer than the timeout count | 160,000 | 1.7 s | Pass |
 | Only probes during a silence count: 16, and then every 8 | about 45,000 | Below 21 ms | One stall of two members could reach 16, and slow the next detection |
-| **The same with 32, and then every 4** | about 45,000 | Below 21 ms | Pass |
+| The same with 32, and then every 4 | about 45,000 | Below 21 ms | Pass. But the many stripes of a real core raised a dead member's timeout to 146 ms, and its failover took 0.8 s |
+| Only probes on a lossy path count | 97,000 | 1.0 s | |
+| **At most 12 of one silence count** | Below 4 for a request | Below 21 ms | Pass |
 
 The third row failed because a queue delays the very answers that would end it. Hedges and bypasses needed no change: they have a budget
 of an eighth of the requests, and need an answer of the other replica.

@@ -17,9 +17,10 @@ constexpr Duration kTcpDelay = 100ms;
 constexpr std::uint32_t kDiscoverySweepCountMax = 64;
 constexpr std::uint8_t kBackoffCountMax = 24;
 constexpr int kLossCountMax = 8;
-// Each step of excess probes beyond those of one stall doubles the minimum timeout. Reordering
+// Each step of excess probes beyond those of two stalls doubles the minimum timeout. Reordering
 // looks like loss, which suspends the other backoff. See journal/bugs/probe-storm.md.
 constexpr int kStallProbeCount = 28;
+constexpr int kSilenceProbeCountMax = 12;  // Further probes of one silence are not excess.
 constexpr int kExcessProbeCountStep = 4;
 constexpr int kExcessProbeCountMax = kStallProbeCount + 9 * kExcessProbeCountStep;
 // Requests that are on average more than this many sharing delays apart seldom share a packet.
@@ -150,6 +151,7 @@ void ClientConnection::on_arrival(const Arrival& arrival) {
   update_path(arrival);
   learn_timeout(/*has_loss=*/lost_count > 0 || arrival.follows_gap || has_missing_packets());
   receive_time_ = now;
+  silence_probe_count_ = 0;
   listener_state_ = ListenerState::kUnchecked;
   timeout_count_ = 0;
   awaits_probe_answer_ = is_last_probe_refused_ = was_probe_refused_ = false;
@@ -402,7 +404,11 @@ void ClientConnection::send_probe(const Path& path, std::size_t packet_bytes, st
 
 void ClientConnection::probe_server(std::size_t packet_bytes, std::uint8_t flags) {
   send_probe(path_, packet_bytes, flags);
-  if (timeout_count_ > 0 && excess_probe_count_ < kExcessProbeCountMax) ++excess_probe_count_;
+  // The stripes of a core probe a dead server often, which must not delay its verdict.
+  if (timeout_count_ > 0 && silence_probe_count_ < kSilenceProbeCountMax) {
+    ++silence_probe_count_;
+    if (excess_probe_count_ < kExcessProbeCountMax) ++excess_probe_count_;
+  }
   if (timeout_count_ == 0 ||
       (get_time() < silence_start_ + kTcpDelay && (uses_tcp() || tcp_answer_time_ == kNever)))
     return;

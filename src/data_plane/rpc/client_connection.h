@@ -144,7 +144,8 @@ class ClientConnection final : public Connection {
   std::uint8_t timeout_exponent_ = 0;  // From the server.
   // The probes that followed an unanswered one, less the replies. Each sweep halves it.
   std::uint8_t excess_probe_count_ = 0;
-  std::uint8_t timeout_count_ = 0;  // Since the last packet.
+  std::uint8_t silence_probe_count_ = 0;  // Those of the present silence.
+  std::uint8_t timeout_count_ = 0;        // Since the last packet.
   std::uint8_t recent_silence_count_ = 0;
   std::uint8_t recent_loss_count_ = 0;  // Packets that have shown a loss, less those that have not.
   // By Urgency: the probes that have found nothing missing since the last request or reply.

@@ -90,6 +90,10 @@ TimePoint FailureDetector::update_member(std::size_t index,
       !std::exchange(suspicion.is_deferred, true))
     return now + qos::CoreScheduler::kStepCost / 2;
   suspicion.is_deferred = false;
+  // That is the time of two rounds, which a busy quorum may take much longer to answer.
+  if (now >= suspicion.late_since + 3 * suspect->get_timeout() &&
+      std::ranges::any_of(members, has_answered))
+    suspect->check_listener();
   if (suspicion.round_length == Duration{}) {
     suspicion.round_start = now;
   } else if (std::cmp_greater_equal(std::ranges::count_if(members, has_answered), quorum_count)) {
@@ -102,7 +106,6 @@ TimePoint FailureDetector::update_member(std::size_t index,
           std::min(2 * suspicion.round_length,
                    std::max(failure_timeout_ - suspicion.missed_time, long_round));
     }
-    if (++suspicion.round_count >= kStalledRoundCount) suspect->check_listener();
     suspicion.round_start = now;
   }
   suspicion.is_round_overdue = suspicion.round_start < now;

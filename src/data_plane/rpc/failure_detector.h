@@ -25,7 +25,7 @@ class FailureDetector {
   static constexpr std::size_t kMemberCountMax = 8;
 
   // A member has failed once at least four rounds that add up to `failure_timeout` count against
-  // it, or once its host refuses TCP after any two rounds.
+  // it, or once its host refuses TCP after the time of two rounds.
   explicit FailureDetector(Duration failure_timeout) : failure_timeout_(failure_timeout) {}
 
   // Call it when a member's connection reports an event other than a reply, and at the time that it
@@ -42,7 +42,6 @@ class FailureDetector {
     TimePoint probe_time;  // Of the next repetition within the round.
     Duration round_length{};
     Duration missed_time{};
-    std::uint32_t round_count = 0;  // Also the void ones.
     std::uint32_t missed_round_count = 0;
     bool has_quorum = false;        // Enough other members are not late.
     bool has_exited = false;        // See ClientConnection::has_server_exited.

@@ -137,6 +137,17 @@ TEST_F(BusyMembersTest, ExitedMemberFailsWithin10Ms) {
   EXPECT_LT(measure_detection([&] { servers[1].crash(); }, [&] { servers[1].start(); }) / 1ms, 10);
 }
 
+// The detectors of a core's many stripes each request probes.
+TEST_F(FailureDetectorTest, ProbesOfASilentMemberDoNotLengthenItsTimeout) {
+  start_writes(0);
+  silence_member(1);
+  for (int count = 0; count < 300; ++count) {
+    world.loop.run_for(100us);
+    core.process.post([this] { callers[1].connection.request_probe(); });
+  }
+  EXPECT_LE(to_microseconds(callers[1].connection.get_timeout()), 500);
+}
+
 TEST_F(FailureDetectorTest, RequestsThatWaitInAMemberAreNoFailure) {
   start_writes(0);
   callers[0].post_calls({.service_time = 3s});
