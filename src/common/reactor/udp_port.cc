@@ -66,7 +66,7 @@ class UdpReceiver {
       byte_count += input_headers_[index].msg_len;
       split_input(inputs_[index], input_headers_[index], packets);
     }
-    std::ranges::rotate(packets, packets.begin() + other_count);
+    std::rotate(packets.begin(), packets.begin() + other_count, packets.end());
     if (byte_count > 0)
       input_count_max_ =
           std::clamp<std::size_t>(batch_bytes_ * count / byte_count, 1, kMessageCountMax);
