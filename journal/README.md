@@ -80,6 +80,7 @@ of its time; the [manual](../README.md#documentation) describes the present.
 - [A read lease that survives a stopped clock](read-lease.md)
 - [Meeting the failover targets](failover-targets.md)
 - [Telling a killed node from a stalled one](killed-nodes.md)
+- [Where the main job's slowest 1% spend their time](main-job-tail.md)
 - [Avoiding a replica that is late](late-replicas.md)
 - [One health estimate for each shard](shard-health.md)
 - [False failovers, and the last milliseconds of a fault](false-failovers.md)

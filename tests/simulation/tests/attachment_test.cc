@@ -497,9 +497,9 @@ TEST_F(MigrationTest, RestoreKeepsASourceInStandbyThatNeitherTheBackupNorAClaimN
 // The restore finishes before the source has reported.
 TEST_F(MigrationTest, RestoreWithoutLogsKeepsASourceInStandbyThatNoRecordNames) {
   probe_destination();
-  h2_.set_paused(true);
+  for (SimulatedClient* const host : {&h1_, &h2_}) host->set_paused(true);
   restore_backup();
-  h2_.set_paused(false);
+  for (SimulatedClient* const host : {&h1_, &h2_}) host->set_paused(false);
   const StatusCode code = wait_for_outcome(start_request(first_, Operation::kWrite, kX)).code;
   test::expect_known_issue([&] { EXPECT_EQ(code, StatusCode::kOk); });
 }
