@@ -141,3 +141,50 @@ busy at about 330 attaches a second: etcd 28%, TLS handshakes 14%, and signing 8
 were not the cause, since the nodes' CPUs were 80% idle before the attaches. With the changes above and five of 22 CPUs,
 30,000 attaches took 31 and 45 s in two runs. The first found
 [a fault of the placer](host-locality.md#stores-of-unequal-capacity), and had a p99 of 1.3 ms and 0.68% for an idle node.
+
+## 150,000 volumes on 10,000 stores
+
+The next size has 1,000 nodes of 10 shards. [Smaller stripes](rebuild-spread.md) came at the same time, so it has 1.69 million stripes where the
+last had 0.89. The first two columns are single runs on 24 vCPUs that other work kept at a load of 50 to 70. The third is from 12 vCPUs beside `bench/fleet`.
+
+| | Before, with 64 GiB stripes | 48 GiB, and the first three changes below | All changes |
+|---|---|---|---|
+| Creations; attaches a second | 619; 1,211 | 763; 1,122 | 843; 966 |
+| Nodes counted as down in the report storm | 23 | | 0 |
+| Loading the cache, s | | 35 to 43 | 17 at a load of 47 |
+| Restart and 45,000 attaches, s | 64 | | 46 |
+| Peak MiB | 2,276 | About 1,750 before the storm | 2,025 |
+| Peak MiB after a restart | Over 2,600 | 3,330 to 3,640 | 2,170 |
+
+**The benchmark had never read the memory of a restarted controller,** which was twice that of a running one. It does now.
+
+| Change | Gain by itself |
+|---|---|
+| A search counts the volume's members in hash maps, and ranks the load only among the best by spread | It was quadratic in the stripes. Not measured apart |
+| The four large, rare fields of a stripe's record are on the heap | 608 to 344 bytes with two smaller changes, or 425 MiB |
+| A store's index has 16 bytes of each member in place of 48 | About 220 MiB, calculated |
+| A second thread indexes the snapshot, and no member log is kept meanwhile | Loading takes half the time |
+| The previous backup is compared while it is parsed. It had been in memory as a line, a document and a map | With the next row, 3,330 to 1,980 MiB |
+| Long lists are encoded element by element: the effect log's checkpoint, and the whole member lists that every node gets after a restart | |
+| The same thread applies later revisions, so that a replaced record's memory is in the right malloc arena | Up to 225 MiB, calculated |
+| A status asks a small set of faulty stores in place of each member's 1.2 KB entry | With 170,000 degraded stripes it took 0.3 s. The longest in a storm fell only from 1.0 to 0.8 s |
+| The leader pauses for nine times a plan that found no work | Such plans had held the cache for 42% of the time. Not measured apart |
+
+### What stands in the way of the rates
+
+Neither is short of CPUs: the controllers, etcd and the load used about six. Timers on the loaded machine gave these means.
+
+| A batch of 53 creations | ms | An attach, one of 256 | ms |
+|---|---|---|---|
+| Claim of admission: a commit and its watch event, without waiting for other controllers | About 10 | The request that reads the volume, because the attach is forced | 56 |
+| Plan | 16 | Token, status 100 and body | 35 |
+| etcd's commit | 22 | Waiting for the running batch, its own (22 ms for 55 records), and the cache | 92 |
+| Watch, decoding and indexing | 15 | Reply, and the effect log's `fsync` | 17 |
+
+- **Creations are one chain,** of about 1.1 ms a volume, and no link has over a third of it. I had expected the placer to dominate, and it had a quarter. Only
+  planning the next batch on the uncommitted result of the last would shorten it much. A claim that rides on the previous commit would gain about 15%.
+- **Attaches are bound by the latency of 256 callers,** and not by etcd, whose batches were less than half full. Since a forced attach first reads the volume, each
+  takes two requests. The restart and the same 45,000 attaches together took less time than those attaches alone at first, so that rate varies by more than half.
+- The rebalancer moves members while the fleet fills, because three hosts on a store are uneven. Its claims take turns with the creations, and the synthetic nodes never
+  finish its copies.
+- Not tried: huge pages for the heap, and each controller's watch on an etcd member of its own.

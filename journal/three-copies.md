@@ -117,6 +117,16 @@ generator's p99 lateness at most 113 µs.
 Ratios below 2 are the premium databases' bursts, which reach their budget with two copies too. The others are standard volumes' writes, with a p99 of 42 to 56 ms.
 That resembles [the 40 ms that a bulk write waits for a killed node](flow-control.md#what-remains), but was not traced.
 
+## Caps and reservations
+
+`test_caps.py` checks that a write counts once, with three members in the quorum and with four. For reservations, `keel bench` ran on five nodes with the slowed devices of
+`run_load.py`. One backlogged volume had a reservation of 1,000 IOPS and a weight of 1, beside four with a weight of 1,000. One run each:
+
+| Its writes a second | All nodes up | One killed | Two killed |
+|---|---|---|---|
+| Even load | 1,278 | 1,153 | 1,120 |
+| 90% on one stripe, which changes every 2 s | 1,184 | 1,173 | 1,126 |
+
 ## The risk of loss
 
 With 3,200 disks that fail independently at a rate of 1% a year, 32 are lost a year, and each leaves its stripes exposed for 68 minutes.
