@@ -19,7 +19,7 @@ METRIC_LINE = re.compile(r"^(keel_(?:shard|network|cluster|controller_leader)\w*
                          re.MULTILINE)
 # Series that differ only in other labels are summed.
 KEPT_LABELS = re.compile(r'\b(?:direction|role|reason|result|state)="(\w+)"')
-SCRAPE_TIMEOUT_SECONDS = 0.9
+SCRAPE_TIMEOUT_SECONDS = 3
 STALL_CHECK_SECONDS = 0.02
 
 
