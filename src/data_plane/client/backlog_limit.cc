@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "data_plane/rpc/packet.h"
-
 namespace keel::client {
 namespace {
 
@@ -24,6 +22,13 @@ constexpr Duration kDetectionDuration = 20 * kLatencyTarget;
 // Below qos::kReservationMargin, so that the shards also work off a backlog.
 constexpr double kReservationMargin = 1.03;
 constexpr int kPathQueueFactor = 32;
+constexpr Duration kPathQueueMax = 128ms;
+constexpr Duration kNetworkWaitMax = 7 * kLatencyTarget;
+// The time constant of the completion rate. The replies of a whole backlog may arrive together.
+constexpr Duration kRateTime = 3 * kNetworkWaitMax;
+// For jitter, and for requests that also wait for one that they overlap.
+constexpr double kNetworkTimeMargin = 2;
+constexpr double kNetworkTimeGain = 1.0 / 32;
 constexpr double kGainMax = 0.25;
 // A shorter backlog is no standing queue.
 constexpr std::uint32_t kRequestCountMin = 32;
@@ -41,13 +46,16 @@ Duration BacklogLimit::get_queue_time(Duration age) const {
   return age - std::min(media_time_, kMediaTimeMax) - base_round_trip_;
 }
 
-// On a long path, a queue is mostly the traffic of others, which refusals would not shorten. The
-// limit bounds the queue on a link that is too slow for the volume. See journal/packet-sharing.md.
+// A queue in the network is mostly the traffic of others, which refusals would not shorten. Then a
+// longer backlog raises the completion rate, and so the first limit. On a link that is too slow it
+// does not, and the backlog takes kNetworkWaitMax. Behind a longer queue, the second limit divides
+// the link by reservation. See journal/fleet-one-transport.md and journal/packet-sharing.md.
 bool BacklogLimit::fits_path(const Backlog& backlog) const {
-  return base_round_trip_ >= rpc::kLongRoundTrip && accepted_tag_.has_rate() &&
+  const Time wait = std::min<Time>(kNetworkTimeMargin * mean_network_time_, kNetworkWaitMax);
+  if (backlog.incomplete_block_count * recent_busy_time_ < recent_block_count_ * wait) return true;
+  return accepted_tag_.has_rate() &&
          accepted_tag_.get_duration(backlog.incomplete_block_count) <=
-             base_round_trip_ +
-                 kPathQueueFactor * std::min(base_round_trip_, 4 * rpc::kLongRoundTrip);
+             base_round_trip_ + std::min(kPathQueueFactor * base_round_trip_, kPathQueueMax);
 }
 
 bool BacklogLimit::is_exceeded(const Backlog& backlog, bool is_conforming, TimePoint now) const {
@@ -81,12 +89,23 @@ void BacklogLimit::record_completion(const Completion& completion, std::uint32_t
   media_time_ = std::max(times.media, media_time_ - media_time_ / 16);
   base_round_trip_ = completion.base_round_trip;
   // A request that a view change has completed shows nothing of the path.
-  if (times.failover == Duration{}) path_time_ = std::min(path_time_, times.network);
+  if (times.failover == Duration{}) {
+    path_time_ = std::min(path_time_, times.network);
+    mean_network_time_ += kNetworkTimeGain * (times.network - mean_network_time_);
+  }
   path_time_ = std::max(path_time_, base_round_trip_);
+  update_completion_rate(completion, now);
   if (!completion.is_oldest) return;
   update_time_per_block(completion, now);
   detect_standing_queue(completion, request_count, now);
   completion_time_ = now;
+}
+
+void BacklogLimit::update_completion_rate(const Completion& completion, TimePoint now) {
+  const Duration interval = now - std::exchange(recent_completion_time_, now);
+  const double decay = 1 / (1 + interval / Time{kRateTime});
+  recent_block_count_ = decay * recent_block_count_ + completion.block_count;
+  recent_busy_time_ = decay * recent_busy_time_ + std::min(interval, now - completion.arrival_time);
 }
 
 void BacklogLimit::update_time_per_block(const Completion& completion, TimePoint now) {
@@ -126,7 +145,11 @@ void BacklogLimit::detect_standing_queue(const Completion& completion, std::uint
   if (core_allowance > kLatencyTarget / 10)
     standing_time_ = std::min(standing_time_, times.shard_queue + times.network - path_time_);
   const bool is_drained = request_count < kDrainedRequestCount;
-  if (is_drained && standing_time_ <= kLatencyTarget) standing_queue_end_ = kImmediately;
+  // Behind a queue in the network, the replies of a whole backlog may arrive together.
+  if (is_drained && standing_time_ <= kLatencyTarget &&
+      mean_network_time_ <= base_round_trip_ + kLatencyTarget) {
+    standing_queue_end_ = kImmediately;
+  }
   // A request may wait for a whole round trip of one that it overlaps.
   if (is_drained || standing_time_ <= std::max({kLatencyTarget, allowance, path_time_})) {
     late_time_ = kNever;

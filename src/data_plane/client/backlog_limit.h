@@ -36,6 +36,7 @@ class BacklogLimit {
     RequestTimes times;
     Duration base_round_trip{};  // To its stripe, without any queue.
     bool is_oldest = true;
+    std::uint32_t block_count = 1;
   };
 
   // `core_stalls` has the deadlines that the volume's core has missed.
@@ -61,8 +62,9 @@ class BacklogLimit {
 
   // Returns the part of `age` that a shorter backlog would have saved.
   Duration get_queue_time(Duration age) const;
-  // Whether the reservation has this much in flight at a round trip that the path may have.
+  // Whether the time in the network explains this much in flight.
   bool fits_path(const Backlog& backlog) const;
+  void update_completion_rate(const Completion& completion, TimePoint now);
   void update_time_per_block(const Completion& completion, TimePoint now);
   void detect_standing_queue(const Completion& completion, std::uint32_t request_count,
                              TimePoint now);
@@ -75,6 +77,11 @@ class BacklogLimit {
   // The lowest time in the network since the last stall that was as long. A path that becomes
   // longer starts with such a stall, and a queue does not.
   Duration path_time_{};
+  Time mean_network_time_{};
+  // Two decaying sums, whose quotient is the completion rate while the volume has a backlog.
+  double recent_block_count_ = 0;
+  Time recent_busy_time_{};
+  TimePoint recent_completion_time_;
 
   // The rest describes the completions of the volume's oldest request.
   TimePoint completion_time_;

@@ -107,7 +107,8 @@ void RequestAdmission::record_service(const PieceResult& last_piece) {
        .arrival_time = completed.timeline.arrival_time,
        .times = completed.timeline.times,
        .base_round_trip = last_piece.base_round_trip,
-       .is_oldest = are_writes_blocked_ || &completed == find_oldest_request()},
+       .is_oldest = are_writes_blocked_ || &completed == find_oldest_request(),
+       .block_count = completed.block_count},
       request_count_, context_.timers.get_time());
 }
 

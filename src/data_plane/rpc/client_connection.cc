@@ -67,13 +67,11 @@ MessageId ClientConnection::send_request(HeadParts head, const Buffer& data,
 }
 
 // Where packets limit a network, waiting for as long as its queue shortens that queue by as much.
-// The window explains a queue of up to half of the base. See journal/packet-sharing.md.
+// See journal/packet-sharing.md.
 Duration ClientConnection::get_sharing_delay() const {
   if (!is_established_ || !is_path_long()) return {};
-  const Duration base = window_.get_base_round_trip();
-  const Duration queue_delay = window_.get_round_trip() - base - base / 2;
-  return std::min(base / kSharingDelayDivisor, kLongRoundTrip) +
-         std::clamp(queue_delay, Duration{}, kSharingDelayMax);
+  return std::min(window_.get_base_round_trip() / kSharingDelayDivisor, kLongRoundTrip) +
+         std::min(window_.get_foreign_queue_delay(), kSharingDelayMax);
 }
 
 Duration ClientConnection::choose_sharing_delay() {

@@ -71,7 +71,10 @@ class ClientConnection final : public Connection {
            window_.get_bytes() < CongestionWindow::kInitialBytes;
   }
 
-  bool is_path_long() const { return window_.get_base_round_trip() >= kLongRoundTrip; }
+  bool is_path_long() const {
+    return window_.get_base_round_trip() >= kLongRoundTrip ||
+           window_.get_foreign_queue_delay() > Duration{};
+  }
   // The path is long, and no packet is waiting that a further request could share.
   bool needs_new_packet() const { return is_path_long() && !waits_for_slack(); }
 

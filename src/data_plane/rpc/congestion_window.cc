@@ -16,6 +16,9 @@ constexpr std::uint8_t kDelayedRoundCountMax = 3;
 // After a decrease, the window grows only additively for this many rounds.
 constexpr std::uint32_t kAdditiveRoundCount = 8;
 constexpr std::uint32_t kBusyPacketCount = 8;  // In a round.
+// Up to the largest p99 budget, the round trip of a short path may be mere jitter.
+constexpr Duration kShortRoundTripMax = 5ms;
+constexpr int kVariationFactor = 4;
 constexpr std::uint8_t kDrainRoundCount = 3;
 constexpr Duration kDrainIntervalMin = kSweepInterval / 8;
 
@@ -35,6 +38,7 @@ void CongestionWindow::finish_round(Duration last_sample, TimePoint now) {
   earlier_round_trip_ = round_trip_ == Duration::max() ? minimum : round_trip_;
   round_trip_ = minimum;
   base_round_trip_ = std::min(base_round_trip_, round_trip_);
+  update_foreign_queue_delay();
   const bool is_congested =
       lost_packet_count_ > 1 || round_trip_ > base_round_trip_ + kTargetDelayMin;
   if (is_congested || was_full_) {
@@ -56,6 +60,21 @@ void CongestionWindow::finish_round(Duration last_sample, TimePoint now) {
   round_sum_ = {};
   sample_count_ = delivered_packet_count_ = lost_packet_count_ = 0;
   was_full_ = false;
+}
+
+// On a short path, waiting costs more of a budget. So there the queue must last, unlike that of a
+// burst, and vary, unlike the delay of a path that has become longer.
+void CongestionWindow::update_foreign_queue_delay() {
+  const Duration round_trip = get_round_trip();
+  if (base_round_trip_ >= kLongRoundTrip) {
+    foreign_queue_delay_ = std::max(round_trip - base_round_trip_ * 3 / 2, Duration{});
+    return;
+  }
+  mean_round_trip_ += (round_trip - mean_round_trip_) / 16;
+  round_trip_variation_ +=
+      (std::chrono::abs(round_trip_ - earlier_round_trip_) - round_trip_variation_) / 4;
+  foreign_queue_delay_ = std::clamp(std::min(round_trip, mean_round_trip_) - kShortRoundTripMax,
+                                    Duration{}, kVariationFactor * round_trip_variation_);
 }
 
 // A base that was measured behind a queue is too high. A drain lowers it, and best if all the

@@ -27,6 +27,8 @@ class CongestionWindow {
   Duration get_base_round_trip() const { return base_round_trip_; }
   // Returns the lowest sample of the last two rounds, which a queue raises and one stall does not.
   Duration get_round_trip() const { return std::min(round_trip_, earlier_round_trip_); }
+  // Returns the queue that other traffic causes, without what the window explains.
+  Duration get_foreign_queue_delay() const { return foreign_queue_delay_; }
 
   // These two count for both directions.
   void record_full_window() { was_full_ = true; }
@@ -40,6 +42,7 @@ class CongestionWindow {
 
  private:
   void finish_round(Duration last_sample, TimePoint now);
+  void update_foreign_queue_delay();
   void schedule_drain(TimePoint now);
   void check_starvation(TimePoint now);
   Duration get_target_delay() const;
@@ -48,6 +51,9 @@ class CongestionWindow {
   Duration base_round_trip_ = Duration::max();
   Duration round_trip_ = Duration::max();  // The lowest sample of the last round.
   Duration earlier_round_trip_ = Duration::max();
+  Duration mean_round_trip_{};
+  Duration round_trip_variation_{};  // The mean change from one round to the next.
+  Duration foreign_queue_delay_{};
   TimePoint round_start_;
   Duration round_minimum_ = Duration::max();
   Duration round_sum_{};

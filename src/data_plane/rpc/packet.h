@@ -51,8 +51,8 @@ inline constexpr std::uint8_t kFlagAckRanges = 1U << 3;
 // The sender has lost a packet above kSmallPacketBytesMax, and none has arrived since.
 inline constexpr std::uint8_t kFlagLargeLoss = 1U << 4;
 inline constexpr std::size_t kSmallPacketBytesMax = kBasePacketBytes / 2;
-// From the client: the base round trip is at least kLongRoundTrip. A message may then wait for
-// 1 / kSharingDelayDivisor of it, to share a packet with others.
+// From the client: the path has a base round trip of kLongRoundTrip, or a longer queue. A message
+// may then wait for 1 / kSharingDelayDivisor of that constant, to share a packet with others.
 inline constexpr std::uint8_t kFlagLongPath = 1U << 5;
 inline constexpr Duration kLongRoundTrip = 1ms;
 inline constexpr int kSharingDelayDivisor = 8;

@@ -200,12 +200,14 @@ TEST_F(SlowMachineTest, ClientLeavesNoMemberAfterItsLinkHasStalledFor8Seconds) {
 }
 
 // The traffic of other machines keeps a queue of 0 to 20 ms in each direction of each node's link.
-class CongestedNetworkTest : public testing::Test {
+// The parameter is the latency of one direction without that queue.
+class CongestedNetworkTest : public testing::TestWithParam<Duration> {
  protected:
   static constexpr std::uint64_t kReservationIops = 8000;
 
   CongestedNetworkTest() {
-    cluster_.network.set_options({.latency = {1500us, 1520us, 0}, .buffer_bytes = 4 << 20});
+    cluster_.network.set_options(
+        {.latency = {GetParam(), GetParam() + 20us, 0}, .buffer_bytes = 4 << 20});
     volume_.emplace(cluster_, VolumeId{1}, qos::Settings{.reservation_iops = kReservationIops}, 1ms,
                     LoadedVolumeOptions{.volume = {.bounds_latency = true},
                                         .working_set_bytes = 24 * kChunkBytes,
@@ -242,7 +244,9 @@ class CongestedNetworkTest : public testing::Test {
   std::size_t packet_count_ = 0;
 };
 
-TEST_F(CongestedNetworkTest, VolumeGetsItsReservationWithoutRefusals) {
+INSTANTIATE_TEST_SUITE_P(BaseLatencies, CongestedNetworkTest, testing::Values(30us, 350us, 1500us));
+
+TEST_P(CongestedNetworkTest, VolumeGetsItsReservationWithoutRefusals) {
   constexpr double kRateIops = 0.8 * kReservationIops;
   EXPECT_GE(run_load(kRateIops), 0.97 * 2 * kRateIops);
   EXPECT_EQ(volume_->get_volume().get_statistics().busy_count, 0);
@@ -250,7 +254,7 @@ TEST_F(CongestedNetworkTest, VolumeGetsItsReservationWithoutRefusals) {
 }
 
 // Each connection has 250 messages a second, as in a fleet at its peak.
-TEST_F(CongestedNetworkTest, RequestsAndEpochChecksSharePackets) {
+TEST_P(CongestedNetworkTest, RequestsAndEpochChecksSharePackets) {
   const std::size_t request_count = run_load(375);
   EXPECT_GE(request_count, 700);
   EXPECT_LE(packet_count_, 1.15 * request_count);
