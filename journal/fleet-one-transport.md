@@ -1,24 +1,150 @@
-#The main job on 400 machines with one transport
+# The main job on 400 machines with one transport
 
-##The question
+## The question
 
-    On 400 machines,
-    b1c60a04 completed 3.9 of 6 million IOPS, lost 19 parts,
-    refused requests within their reservations,
-    and failed over without faults.[One transport](one - transport.md) has replaced that path since,
-    and the slow machines were reproduced and fixed on one machine.Does that hold with 2,
-    000 clients, tunnels and stolen CPUs,
-    and how near to bare packets does it come
-        ?
+On 400 machines, [b1c60a04](where-the-time-goes.md#the-main-job-at-full-size) completed 3.9 of 6 million IOPS, lost 19 parts, refused requests
+within their reservations, and failed over without faults. [One transport](one-transport.md) has replaced that path since, and the slow machines
+were reproduced and fixed on one machine. Does that hold with 2,000 clients, tunnels and stolen CPUs, and how near to bare packets does it come?
 
-        One machine cannot answer that
-        : it has neither 400 network stacks nor a host that withholds CPUs from some of them
-              .A rehearsal on 24 machines checks the scripts and the cost of a request first.Those
-          machines are like the full run's, and each has a node and five clients. A client uses
-          24 stores,
-    so they already have the fleet's fan-in at each node.
+One machine cannot answer that: it has neither 400 network stacks nor a host that withholds CPUs from some of them. A client uses 24 stores, so
+a rehearsal on 24 machines, each with a node and five clients, already has the fleet's fan-in at each node.
 
-    A second question followed from the full run
-    : do the changes below remove the refusals on real tunnels,
-      without an injected delay
-      ?
+## Rehearsals
+
+24 machines with 4 vCPUs, an injected round trip of 3 ms, and 15,000 IOPS a node. Each row is one run on other machines.
+
+| Build | Completed; by bare packets | p99, ms | `busy` in 1,000 requests | UDP sends a request |
+|---|---|---|---|---|
+| Before [packet sharing](packet-sharing.md) | 92%; 100% | 11,073 | 53 | 3.0 |
+| With it | 100%; 99% | 60 | 0.4 | 2.2 |
+| 37967c72, with [helper cores](several-cores.md) in the client | 100% | 62 | 1.1 | 2.0 |
+
+The injected delay was meant to resemble the large cluster. It hid the largest loss, as shown below.
+
+## The full run
+
+37967c72 on 400 machines with 4 vCPUs, each with one node and five clients, and three control machines with 8; 20 racks; 30,063 volumes. It is
+one run of [the guide's commands](../docs/guide/fleet-benchmark.md), with the scenario and settings of the previous one. Shards were not pinned,
+and each volume had 2 MiB of data on `ram` media. The network is a tunnel that uses the guests' CPUs, and guests differ in speed by a factor of two.
+
+**The limit** is the same reads and writes as bare UDP on the same machines, up to 100 s later, counted within the step. The old probe counted up
+to 20% too much, and still completed less, so these machines were faster than the previous ones. Compare the ratios rather than the rates.
+Figures in parentheses are those of b1c60a04.
+
+| Offered, million IOPS | 1.5 | 3.0 | 4.4 | 6.0 |
+|---|---|---|---|---|
+| Completed by Keel | 1.50 (1.42) | 2.98 (2.51) | 4.32 (3.32) | **5.58** (3.91) |
+| By bare packets | 1.50 (1.50) | 3.00 (2.98) | 4.39 (4.21) | 5.82 (5.10) |
+| By bare packets with epoch checks | 1.50 | 2.99 | 4.17 | 4.37 (3.05) |
+| Keel's p50, ms | 4.8 (15) | 14 (55) | 24 (124) | 41 (1,535) |
+| Keel's p99 | 230 (4,278) | 1,619 (6,879) | 3,909 (9,865) | 5,335 (13,086) |
+| The median machine's p50: Keel; bare; with checks | 4.2; 2.3; 4.4 | 13; 4.7; 16 | 22; 13; 46 | 38; 34; 613 |
+| A volume's p99: 50%; 90%; last | 39; 126; 14,294 | 76; 234; 4,245 | 79; 329; 6,812 | 130; 384; 8,288 |
+| That of b1c60a04, without its 19 worst machines | 152; 338; 11,207 | 251; 608; 11,341 | 265; 793; 14,965 | 329; 2,500; 22,414 |
+| A machine's p99: 50%; 90%; last | 54; 128; 14,026 | 125; 518; 4,211 | 396; 3,708; 6,610 | 3,137; 5,805; 8,288 |
+| Its bare p99 | 48; 63; 306 | 132; 347; 2,875 | 410; 961; 2,874 | 1,910; 3,339; 6,546 |
+| Mean ms in the library: client queue; network; failover; shard queue; media | 1.4; 13; 0.08; 0.02; 0.24 | 3.1; 24; 0.15; 0.06; 0.25 | 6.5; 34; 0.42; 0.14; 0.22 | 11; 45; 0.25; 0.17; 0.21 |
+| A machine's mean in the network: 50%; 90%; last | 9; 21; 185 | 19; 36; 113 | 30; 44; 140 | 41; 60; 141 |
+| % of one CPU: node; clients; tunnel; stolen; idle | 26; 31; 49; 52; 171 | 27; 41; 56; 44; 153 | 30; 48; 61; 35; 151 | 34; 53; 67; 37; 135 |
+| The kernel's workers and the guest's own agent, also under the probe | 87 | 90 | 82 | 79 |
+| Datagrams a request; bare packets have 2.6, and 4.0 with checks | 3.8 (3.9) | 3.35 (3.1) | 2.9 (2.8) | 2.55 (2.5) |
+| In 1,000 requests: `busy`; probes; hedges | 0.05; 63; 0.8 | 10; 141; 1.2 | 42; 119; 1.3 | 77; 97; 1.0 |
+| Failovers; bypasses | 5,683; 6,532 | 2; 4,311 | 1; 3,487 | 2; 2,530 |
+
+None of 235 million blocks was wrong, and no request failed. All volumes were created, attached and filled a minute after the daemons had started.
+**Machines mostly waited for the network,** and the shards' queues were empty.
+
+| Other phases at 1.5 million | p50; p99, ms | `busy` in 1,000 | Failovers; bypasses | Nodes that were left | |
+|---|---|---|---|---|---|
+| With aggressors | 6.0; 177 | 0 | 1,663; 4,855 | 3 | They reached 1.02 of their caps |
+| A node is down for 4 s | 5.9; 158 | 0.6 | 1,202; 6,847 | That one | Clean 7 s after its start |
+| The leader is killed | 5.3; 112 | 0.1 | 1; 4,194 | 0 | A new one within 3 s |
+| A rack pauses for 8 s | 6.7; 202 | 0 | 26,109; 22,754 | Those 20 | 37,925 stripes degraded |
+| After the faults | 5.1; 169 | 1.1 | 0; 6,401 | 0 | |
+| After the peak | 4.8; 110 | 0.06 | 0; 4,936 | 0 | |
+
+| Target | b1c60a04 | Now | |
+|---|---|---|---|
+| Of 6 million, at least the bare probe's | 0.77 of it | 0.96 | **Missed** |
+| At 1.5 million, p50 ÷ the probe's: 1.3 | 2.9 | 1.8, 1.9, 1.8 in the three phases without aggressors or faults | **Missed** |
+| The last machine's p99 ÷ the probe's: 2 | About 10, without 19 machines | 46, 20, 4.8 | **Missed** |
+| No part gives up | 19 | 0, and none was late | Met |
+| `busy` at 1.5 million below 1 in 1,000 | 77 to 167 | 0 to 0.6 in six phases, and **1.1** in one | Nearly met |
+| Under 100 failovers in a phase, apart from nodes that really stalled | 1,100 to 28,700 | 0 to 2 in six phases. 5,683 and 1,663 in the first two, in which only 4 and 3 nodes were synced | Met, if starved nodes count as stalled |
+| Clean 15 s after a rack's pause | Never | 18 s | **Missed** |
+
+Three of the first phase's four nodes had lost 2.7 of their 4 vCPUs to the host, and the fourth 1.5. No thread of theirs stopped for over 0.5 s.
+
+## Why the last ones were last
+
+**At 1.5 million they were slower machines.** In five phases, a volume had a p99 above 1 s 308 times. In 290, its own machine had lost at least
+1.5 vCPUs to the host. Of the other 18, 16 had a replica on a machine that had lost 2, which 21 to 41% of all volumes had.
+
+| Stolen vCPUs, in the first phase | Machines | Their median p99, ms | Those above 1 s | Completed |
+|---|---|---|---|---|
+| Under 1 | 333 | 50 | 1 | 100% |
+| 1 to 2 | 54 | 95 | 3 | 100% |
+| Over 2 | 13 | 300 | 6 | 97.5% |
+
+The last machine's requests spent 185 ms in the network. The generator keeps 100 ms of arrivals in flight, so it fell behind, and that backlog is
+the rest of the 14 s. The probe has no such limit, and the theft changes from minute to minute: that machine's bare p99 was 157 ms, with 2.2 vCPUs stolen.
+
+**At 6 million they were the premium volumes,** on ordinary machines. They offered 1.52 million IOPS, and account for 395,000 of the missing
+405,000. 548 of 600 got `busy`, and no standard volume did. Many completed about 700 IOPS, which is `BacklogLimit`'s 32 requests in 45 ms.
+
+Packet sharing had fixed just that, but only for a base round trip of at least 1 ms. The median premium volume's fastest read took 1.2 ms here,
+media included. So probably a large share of the connections had neither that fix nor shared packets; their base round trips were not recorded.
+
+**After the rack's pause,** 18 nodes had received their last sync within 7 s, and all within 8. The leader still counted 16,090 degraded
+stripes then, and 628 after 12 s. A tail of 100 a second took another 6 s. So the data was redundant earlier than the status shows, or the
+holders switched late. Which one was not traced.
+
+## The fix: both depend on the queue
+
+`CongestedNetworkTest` with a base of 0.06 or 0.7 ms reproduces it: 900 of 6,400 IOPS, and 4 packets a request in place of 1.1.
+The difficulty is a link that is too slow for the volume itself, which looks the same. There a test allows 100 ms, and the old limit took 63.
+
+| What a conforming volume may keep in flight | Behind others' queue | Longest request on its own slow link, ms |
+|---|---|---|
+| Reservation × twice the queue, falling with the cube of a queue above 50 ms | No `busy` | 126 |
+| The same, falling linearly to zero at 80 ms | No `busy` | 166: the queue is known too late, so it oscillates |
+| What it has completed in the last 70 or 90 ms | No `busy` | 117 for both: a whole backlog's replies arrive together |
+| 70 ms of its completion rate over 210 ms | 2% `busy` after a start from idle | 84 |
+| **The same, without idle time in that rate** | No `busy` | Below 100 |
+
+That rule is its own probe. A longer backlog raises the rate, and so the limit, unless the link is the volume's bottleneck. The cost is that
+such a volume now waits 70 ms where it waited for 32 requests. The rule for 32 base round trips stays, without its threshold.
+Replies in batches also ended the detection of a standing queue now and then, and a request then took 347 ms. That now needs a short mean time too.
+
+| When a short path shares packets | Result |
+|---|---|
+| Above a round trip of 3 ms | A path that had become 20 ms longer waited 16 ms for nothing |
+| And only by four times the round trip's variation | Plain jitter raised a p99 from under 21 to 24 ms |
+| And only above 5 ms | A rejoin over a slow link gave readers 4.1 to 5.3 ms, by chance, for a budget of 5 |
+| **And only by the mean of about 16 rounds** | 4.0 ms there, as before |
+
+Old and new ran alternately on 24 machines without an injected delay, at 15,000 IOPS a node. Both comparisons predate the last row above and the
+change to the detection. The gains of the two changes were not separated, but only sharing saves datagrams.
+
+| | Completed | p99, ms | `busy` in 1,000 | Datagrams a request |
+|---|---|---|---|---|
+| 4 vCPUs, built to take every path for short: old | 96%, 95%, 96% | 3,540, 6,744, 4,245 | 24, 24, 19 | 3.3, 3.4, 3.4 |
+| New; a third run's files were lost | 100%, 100% | 71, 59 | 0.5, 0.04 | 2.8, 2.8 |
+| 3 vCPUs, with paths of mostly over 1 ms: old | 98%, 89%, 97% | 4,178, 5,469, 4,865 | 15, 9, 7 | 1.8, 1.8, 1.7 |
+| New, with the short paths' rule on all paths | 98%, 96%, 97% | 5,738, 5,671, 8,657 | 8, 6, 3 | 1.9, 1.7, 1.8 |
+
+The second pair had saturated machines, and gained nothing but fewer refusals; its p99 is worse. That rule also shared less at lower loads, so
+long paths keep theirs. **The fix has not run on 400 machines.**
+
+## What to fix next
+
+1. **Confirm the fix at full size,** and record the connections' base round trips. It should recover most of the missing 405,000 IOPS, unless
+   the tunnels then saturate: bare packets completed 5.82 million at 2.6 datagrams.
+2. **Epoch checks at low rates.** Keel's p50 at 1.5 million equals that of bare packets with checks, so they are the whole factor of 1.8.
+   A read waits for the slower of two exchanges, and they are 1.4 of 3.8 datagrams.
+3. **Slow machines that are not silent.** A starved client fell 14 s behind, although the probe's p99 stayed below 0.4 s on every machine.
+   Fewer packets help it, as above. A starved node is either kept, and delays the writes of busy volumes on other machines, or left and
+   synced again and again: two such nodes received 54 and 69 MB in a minute.
+4. **Probes** were 6 to 15 for 100 requests without a fault. [A later change](bugs/probe-storm.md) delays them on long paths.
+5. **The last 10 s of a rack's return.**
+6. **The queue in the client,** 11 ms at the peak. Overlapping requests, credit and the congestion window are not told apart yet.

@@ -23,6 +23,8 @@ In Keel itself, a lone request runs 16,000 instructions in the client and 14,000
 Database-like workloads of 100,000 to 200,000 IOPS from 300 to 650 clients, which another model sized for four good cores and which need a raised `capacity_iops`, keep their budgets at half their rate. At the full rate they miss by 6 to 2,500 times.
 
 ## The main job at full size
+[A later run](fleet-one-transport.md) has the table of the present transport.
+
 400 machines with 4 vCPUs, each with one node and five clients; three control machines; 20 racks; 30,063 volumes. `bench/fleet-scenario faults --node-iops 3750 7500 11000 15000 --seconds 12`, one run.
 No more than 500 machines were available. Shards were not pinned, `capacity_iops_min` was 200,000, and each volume had 2 MiB of data. The network is a tunnel that uses the guests' CPUs, with a round trip of at least 3 ms.
 **The limit** is a probe that sent the same reads and writes as bare UDP on the same machines, just afterwards. Its rates include replies up to 1 s after each 5 s step, so under overload they are up to 20% too high.
