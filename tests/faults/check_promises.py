@@ -28,6 +28,7 @@ CPU_COUNT_MAX = 8
 CONCURRENT_RUN_COUNT = 6
 RANDOM_RUNS = {
     "random_file": ["--media=file"], "random_ram": ["--media=ram", "--cores-per-node=2"],
+    "random_backups": ["--media=ram", "--volumes=1", "--backups"],
     "random_three_copies": ["--media=ram", "--copies=3", "--nodes=6", "--volume-size=4MiB",
                             "--hot-block-fraction=0.3"]}
 EPISODE_FLAGS = {"trim_full_stores": ["--store-size=128MiB"],

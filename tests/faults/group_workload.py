@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import functools
 import itertools
 import json
 import random
@@ -15,12 +16,13 @@ from nemesis import log_event
 from promises import Promise, check_promise
 
 GROUP_COUNT_MAX = 2
-WRITTEN_NAMES = ["group-0", "group-1"]  # Each is attached on the host with its index.
-VOLUME_NAMES = [*WRITTEN_NAMES, "group-detached"]
 
 
 class GroupWorkload:
     """It has the interface of SnapshotWorkload, and writes only during an operation."""
+
+    written_names = ("group-0", "group-1")  # Each is attached on the host with its index.
+    volume_names = (*written_names, "group-detached")
 
     def __init__(self, cluster, history_path, seed, copy_count):
         self.cluster = cluster
@@ -32,24 +34,30 @@ class GroupWorkload:
         self.operation_lock = threading.Lock()
         self.operation_counts = collections.Counter()
         self.check_count = 0
-        for name in VOLUME_NAMES:
-            cluster.create_volume(name, "1MiB", stripes=2, reservation_iops=0, copies=copy_count)
-        self.chain = WriteChain([self.make_writer(host) for host in range(len(WRITTEN_NAMES))])
+        self.hosts = range(len(self.written_names))
+        self.create_volumes(copy_count)
+        self.chain = WriteChain([functools.partial(self.repeat_request, host, write_number)
+                                 for host in self.hosts])
 
-    def make_writer(self, host):
-        def try_write(offset, number):
+    def create_volumes(self, copy_count):
+        for name in self.volume_names:
+            self.cluster.create_volume(name, "1MiB", stripes=2, reservation_iops=0,
+                                       copies=copy_count)
+
+    def repeat_request(self, host, send_request, *arguments):
+        """Calls send_request(handle, *arguments) for the volume of `host` until it succeeds."""
+        def try_request():
             try:
                 if host not in self.handles:
                     self.handles[host] = connect(self.attach_volume(host))
-                write_number(self.handles[host], offset, number)
+                send_request(self.handles[host], *arguments)
             except nbd.Error:
                 self.handles.pop(host, None)
             return host in self.handles
-        return lambda offset, number: wait_until(
-            lambda: try_write(offset, number), f"write {number} of the chain succeeds")
+        wait_until(try_request, f"a request to {self.written_names[host]} succeeds")
 
     def attach_volume(self, host):
-        return self.cluster.attach_volume(WRITTEN_NAMES[host], host=host)
+        return self.cluster.attach_volume(self.written_names[host], host=host)
 
     def record_event(self, **fields):
         with self.history_path.open("a") as history:
@@ -70,7 +78,7 @@ class GroupWorkload:
         log_event("        create_group", name)
         with self.chain.run_in_background():
             number_min = self.chain.acknowledged_number
-            result = self.cluster.try_keel("snapshot", "create-group", name, *VOLUME_NAMES)
+            result = self.cluster.try_keel("snapshot", "create-group", name, *self.volume_names)
             # The command's outcome may be unknown.
             wait_until(lambda: not any(group["is_pending"] for group in self.list_groups()),
                        f"group {name} is complete or has failed")
@@ -88,10 +96,10 @@ class GroupWorkload:
             self.check_group(name)
 
     def list_groups(self):
-        return self.query_json("snapshot", "list-groups", VOLUME_NAMES[0])
+        return self.query_json("snapshot", "list-groups", self.volume_names[0])
 
     def list_snapshots(self):
-        return [snapshot for name in VOLUME_NAMES
+        return [snapshot for name in self.volume_names
                 for snapshot in self.query_json("snapshot", "list", name)]
 
     def check_membership(self):
@@ -109,7 +117,8 @@ class GroupWorkload:
         return numbers
 
     def check_group(self, name):
-        numbers = [self.read_snapshot(f"{volume_name}@{name}") for volume_name in WRITTEN_NAMES]
+        numbers = [self.read_snapshot(f"{volume_name}@{name}")
+                   for volume_name in self.written_names]
         self.record_event(group=name, numbers=numbers)
         with check_promise(Promise.GROUPS):
             check_numbers(numbers, *self.groups[name])
@@ -149,7 +158,7 @@ class GroupWorkload:
         """Yields the number of attached volumes. The backup has no group."""
         with self.operation_lock:
             self.wait_until_readers_are_deleted()
-            yield len([self.attach_volume(host) for host in range(len(WRITTEN_NAMES))])
+            yield len([self.attach_volume(host) for host in self.hosts])
             with check_promise(Promise.GROUPS):
                 assert not self.list_groups(), "the restore has a group that the backup lacks"
             self.groups.clear()

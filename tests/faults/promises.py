@@ -29,6 +29,8 @@ class Promise(enum.Enum):
                  "snapshot_count")
     GROUPS = ("A snapshot group is whole or absent, and its volumes' state at one instant",
               "group_check_count")
+    BACKUPS = ("A complete backup restores its volumes' state at one instant, whatever is deleted",
+               "restore_check_count", "backup_deletion_count", "backup_fault_count")
     COPIES = ("A snapshot never changes, and a clone only by its own writes", "copy_check_count")
     FAILOVER = ("Every stripe serves I/O while one node is away", "failover_check_count")
     CONFINED_DAMAGE = ("P1: a corrupt data block or map page is repaired, and costs no store",

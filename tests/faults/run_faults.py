@@ -9,6 +9,7 @@ After a failure it also keeps the stores, until `keel dev down --delete` runs on
 
 import argparse
 import collections
+import contextlib
 import itertools
 import json
 import os
@@ -20,6 +21,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from backup_workload import BackupWorkload
 from directed_episodes import DIRECTED_EPISODES, scrub_damaged_node
 from fault_cluster import FaultCluster
 from group_workload import GroupWorkload
@@ -45,6 +47,9 @@ def parse_options():
     parser.add_argument("--partitions", action="store_true", help="needs root, ip and nft")
     parser.add_argument("--episode", choices=DIRECTED_EPISODES, metavar="NAME",
                         help="repeats one of %(choices)s; use it with --partitions")
+    parser.add_argument("--backups", action="store_true",
+                        help="also backs up and restores clones of an image; needs keel-backup "
+                             "and MinIO")
     parser.add_argument("--store-size", help="the limit of each store")
     parser.add_argument("--media", choices=["file", "ram"], default="file")
     parser.add_argument("--network", choices=["udp", "xdp"],
@@ -135,7 +140,7 @@ def print_cluster_state(cluster, volumes):
         print(cluster.try_keel(*arguments).stdout, file=sys.stderr, flush=True)
 
 
-def run_faults(options):
+def run_faults(options, exit_stack):
     """Returns the counts and the violations."""
     cluster = FaultCluster(options.directory / "cluster", Network() if options.partitions else None)
     cluster.start(options.store_size, media=options.media, nodes=options.nodes,
@@ -146,6 +151,9 @@ def run_faults(options):
     groups = GroupWorkload(cluster, options.directory / "groups.history", options.seed,
                            options.copies)
     workloads.append(groups)
+    backup_counts = collections.Counter()
+    if options.backups:
+        workloads.append(BackupWorkload(cluster, options, exit_stack, backup_counts))
     nemesis = Nemesis(cluster, volumes, workloads, options.seed, options.repair_delay,
                       options.failed_node_count)
     violations = []
@@ -174,7 +182,7 @@ def run_faults(options):
         cluster.run_dev("down", "--delete")
     return {"violations": violations, "fault_count": nemesis.fault_counts.total(), **statistics,
             "copy_check_count": sum(workload.check_count for workload in workloads),
-            "group_check_count": groups.check_count,
+            "group_check_count": groups.check_count, **backup_counts,
             **nemesis.counts, "faults": dict(nemesis.fault_counts.most_common()),
             "snapshot_operations": sum((workload.operation_counts for workload in workloads),
                                        collections.Counter())}
@@ -185,7 +193,8 @@ def main():
     options.directory = options.directory.resolve()
     options.directory.mkdir(parents=True)
     try:
-        result = run_faults(options)
+        with contextlib.ExitStack() as exit_stack:
+            result = run_faults(options, exit_stack)
         (options.directory / "result.json").write_text(json.dumps(result))
         print(json.dumps(result), flush=True)
         if not result["violations"]:
