@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 
-from checked_disk import CheckedDisk
+from checked_disk import CheckedDisk, create_filled_volume
 from harness import GIB, KEEL_BINARY, KIB, MIB, TIMEOUT_SECONDS, run_command, wait_until
 
 DATA_OFFSETS = (0, 5 * MIB + 512, GIB - 64 * KIB)
@@ -64,6 +64,48 @@ def test_export_of_an_attached_volume_leaves_it_as_it_was(shared_cluster, tmp_pa
     assert "already exists" in result.stderr
     shared_cluster.detach_volume("busy")
     shared_cluster.run_keel("volume", "delete", "busy")
+
+
+@pytest.mark.parametrize("stays_connected", [True, pytest.param(False, marks=pytest.mark.xfail(
+    reason="the export sees only the clients that are connected at its end", strict=True))])
+def test_export_fails_if_a_client_attaches_the_volume_meanwhile(
+        start_cluster, start_process, tmp_path, stays_connected):
+    cluster, path = start_cluster(media="ram"), tmp_path / "data.raw"
+    disk = create_filled_volume(cluster, "4MiB")
+    cluster.detach_volume("data")
+    # At this cap, the export lasts until the cap is raised.
+    cluster.run_keel("volume", "update", "data", "--limit-bandwidth=32KiB", "--reservation-iops=0")
+    process = start_process(KEEL_BINARY, "volume", "export", "data", path,
+                            env={**os.environ, "KEEL_CONFIG": str(cluster.config_path)})
+    wait_until(lambda: any(entry["connection_count"] for entry in cluster.list_attachments()),
+               "qemu-img is connected")
+    process.send_signal(signal.SIGSTOP)
+    disk.connect(cluster.attach_volume("data"))
+    cluster.run_keel("volume", "update", "data", "--limit-bandwidth=1GiB")
+    disk.write_random_blocks(10)
+    if not stays_connected:
+        disk.handle.shutdown()
+    process.send_signal(signal.SIGCONT)
+    assert process.wait(TIMEOUT_SECONDS) == 1
+    assert not path.exists()
+    disk.verify_volume()
+
+
+@pytest.mark.parametrize("origin", ["debian", "golden@v1"])
+def test_export_keeps_a_clone_attached_that_has_its_origins_name(start_cluster, tmp_path, origin):
+    cluster = start_cluster(media="ram")
+    cluster.run_keel("tenant", "create", "acme")
+    cluster.create_volume("golden", "1MiB")
+    cluster.run_keel("snapshot", "create", "golden@v1")
+    cluster.run_keel("image", "publish", "golden@v1", "debian")
+    cluster.run_keel("volume", "clone", origin, origin, "--to-tenant=acme")
+    disk = CheckedDisk(cluster.attach_volume(origin, "--tenant=acme"))
+    disk.fill_volume()
+    cluster.run_keel("volume", "export", origin, tmp_path / "clone.raw", "--tenant=acme")
+    assert (tmp_path / "clone.raw").read_bytes() == disk.expected_data
+    disk.write_random_blocks(1)
+    assert [volume["name"] for volume in cluster.query_json("host", "assign", "agent")
+            ] == [origin]
 
 
 def test_import_fills_an_empty_volume_and_overwrites_no_data(shared_cluster, tmp_path):

@@ -2,8 +2,11 @@
 
 import signal
 
+import pytest
+
 from checked_disk import create_filled_volume
 from harness import MIB, wait_until
+from restore_operator import Operator
 from volume_backups import needs_minio
 
 pytestmark = needs_minio
@@ -56,13 +59,50 @@ def test_restored_volume_is_unusable_until_another_daemon_has_completed_it(backu
     backups.wait_for_job(job, lambda job: job["done_bytes"] > 0)
     daemon.kill()
     for command in (["volume", "attach", "restored", "--force"], ["backup", "create", "restored"],
-                    ["snapshot", "create", "restored", "s"]):
+                    ["snapshot", "create", "restored", "s"],
+                    ["volume", "salvage", "restored", "--accept-data-loss"]):
         assert "backup" in backups.get_error(*command)
 
     backups.start_daemon("second")
     backups.wait_for_job(job)
     backups.verify_volume("restored", disk.expected_data)
     assert "does not exist" in backups.get_error("volume", "show", "cancelled")
+
+
+def test_restore_refuses_a_rename_and_fails_after_the_deletion_of_a_finished_volume(backups):
+    cluster = backups.cluster
+    cluster.create_volume("empty", "1MiB")
+    create_filled_volume(cluster, "64MiB")
+    daemon = backups.start_daemon("first")
+    backup = backups.run_backup("create", "empty", "data")
+    daemon.terminate()
+    daemon.wait()
+    backups.start_daemon("slow", **SLOW_DAEMON | {"bandwidth": "4MiB/s"})
+    job = backups.run_backup("restore", backup["backup_id"], "--suffix=-2", "--no-wait")
+    backups.wait_for_job(job, lambda job: job["done_bytes"] > 0)
+    backups.server.process.send_signal(signal.SIGSTOP)
+    # After a swap of two names, each volume would get the other's data.
+    assert "is restoring" in backups.get_error("volume", "rename", "empty-2", "renamed")
+    cluster.run_keel("volume", "delete", "empty-2")
+    backups.server.process.send_signal(signal.SIGCONT)
+    assert '"empty-2" has been deleted' in backups.get_error("backup", "wait", job["job_id"])
+    assert "does not exist" in backups.get_error("volume", "show", "data-2")
+
+
+@pytest.mark.xfail(reason="no job deletes the objects of an unfinished backup that the restored "
+                   "database lacks", strict=True)
+def test_restore_of_the_control_plane_leaves_no_objects_of_an_unfinished_backup(backups, tmp_path):
+    operator = Operator(backups.cluster, tmp_path / "control-plane.backup")
+    create_filled_volume(backups.cluster, "96MiB")
+    operator.run_controller("backup")
+    daemon = backups.start_daemon("slow", **SLOW_DAEMON)
+    job = backups.run_backup("create", "data", "--no-wait")
+    backups.wait_for_job(job, lambda job: job["done_bytes"] > 0)
+    daemon.kill()
+    operator.restore_and_finish()
+    backups.start_daemon("second")
+    backups.run_backup("delete", backups.run_backup("create", "data")["backup_id"])
+    assert backups.server.list_objects() == {}
 
 
 def test_full_slow_and_unreachable_bucket_show_in_the_status_and_only_delay_jobs(backups):

@@ -78,6 +78,17 @@ def test_backup_follows_a_snapshot_a_rename_and_a_rollback(backups):
     assert len(cluster.query_json("snapshot", "list", "a@b/ü")) == 2
 
 
+def test_users_snapshot_with_the_name_of_a_backups_is_kept(backups):
+    cluster, name = backups.cluster, "backup-1799596800000000"  # backup-$(date +%s%6N)
+    backups.start_daemon()
+    cluster.create_volume("data", "1MiB")
+    cluster.run_keel("snapshot", "create", "data", name)
+    backup = backups.run_backup("create", "data")
+    assert [snapshot["name"] for snapshot in cluster.query_json("snapshot", "list", "data")
+            ] == [name, backup["snapshot_name"]]
+    assert "snapshot_count=1" in backups.get_error("volume", "delete", "data")
+
+
 def test_backup_of_a_clone_has_the_blocks_of_its_image(backups):
     cluster = backups.cluster
     backups.start_daemon()

@@ -4,6 +4,7 @@
 #include "tools/cli/clients.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
+#include "tools/cli/volume_commands.h"
 
 namespace keel::cli {
 namespace {
@@ -27,8 +28,7 @@ Volumes assign_attached_volumes(const std::string& name) {
   Volumes volumes = client.list_host_volumes(name);
   for (api::VolumeInfo& volume : volumes) {
     api::ControlClient tenant_client = client.with_tenant(volume.tenant);
-    // An attached snapshot has its own name as its origin.
-    if (volume.origin == volume.name)
+    if (is_attached_snapshot(tenant_client, volume))
       volume = tenant_client.get_volume(api::parse_snapshot_name(volume.name).volume_name);
     volume = tenant_client.set_assignment(volume.volume_id, name, /*is_assigned=*/true);
   }

@@ -152,7 +152,7 @@ bool is_export_empty(const std::string& nbd_uri) {
 }
 
 void copy_export_to_file(const std::string& nbd_uri, const fs::path& path,
-                         const std::string& format) {
+                         const std::string& format, const std::function<void()>& check_source) {
   const fs::path directory_path = fs::absolute(path).parent_path();
   std::string partial_path = directory_path / ".keel-export-XXXXXX";
   const FileDescriptor file{mkostemp(partial_path.data(), O_CLOEXEC)};
@@ -160,6 +160,7 @@ void copy_export_to_file(const std::string& nbd_uri, const fs::path& path,
   const absl::Cleanup remove_partial_file = [&] { unlink(partial_path.c_str()); };
   require_success(run_qemu_img(
       {"convert", "-p", "-f", kRawFormat, "-O", format, nbd_uri, partial_path}, "exporting"));
+  check_source();
   if (fsync(file.get()) != 0) reactor::throw_system_error("write", path.native());
   fs::rename(partial_path, path);
   const FileDescriptor directory{open(directory_path.c_str(), O_RDONLY | O_CLOEXEC)};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -36,8 +37,8 @@ class ImageFile {
 bool is_export_empty(const std::string& nbd_uri);
 
 // Writes a sparse file that only its owner can read, and shows its progress. The file appears at
-// `path` once it is complete and durable.
+// `path` once it is complete and durable, unless `check_source` throws after the copy.
 void copy_export_to_file(const std::string& nbd_uri, const std::filesystem::path& path,
-                         const std::string& format);
+                         const std::string& format, const std::function<void()>& check_source);
 
 }  // namespace keel::cli

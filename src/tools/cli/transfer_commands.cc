@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "common/logging/log.h"
 #include "control_plane/api/request_id.h"
@@ -31,14 +32,30 @@ void run_with_cleanup(const std::function<void()>& work, const std::function<voi
   }
 }
 
-// Attaches a volume or a snapshot on this host for the duration of `use`.
+// Attaches a volume or a snapshot on this host for the duration of `use`. After an error, it stays
+// attached if `use` has set `is_shared`.
 void use_attachment(const std::string& name,
-                    const std::function<void(const agent::AttachmentInfo&)>& use) {
+                    const std::function<void(const agent::AttachmentInfo&)>& use,
+                    const bool& is_shared = false) {
   const agent::AttachmentInfo attachment = attach_with_progress(name, {});
   // The agent may not yet have noticed that qemu-img has exited.
   const auto detach = [&] { connect_to_agent().detach_volume(name, /*force=*/true); };
-  run_with_cleanup([&] { use(attachment); }, detach);
+  run_with_cleanup([&] { use(attachment); },
+                   [&] {
+                     if (!is_shared) detach();
+                   });
   detach();
+}
+
+// Waits for the agent to notice that qemu-img has exited.
+bool has_other_client(const std::string& name) {
+  constexpr Duration kDisconnectTimeout = 5s;
+  for (const TimePoint deadline = BootClock::now() + kDisconnectTimeout;;) {
+    const auto attachment = connect_to_agent().find_attachment(name);
+    if (!attachment || attachment->connection_count == 0) return false;
+    if (BootClock::now() >= deadline) return true;
+    std::this_thread::sleep_for(10ms);
+  }
 }
 
 std::optional<api::VolumeInfo> find_volume(api::ControlClient& client, const std::string& name) {
@@ -131,9 +148,18 @@ void export_volume(const ExportOptions& options, Format format) {
   const std::string file_format =
       options.format.value_or(path.extension() == ".qcow2" ? kQcow2Format : kRawFormat);
   std::uint64_t size_bytes = 0;
+  bool is_shared = false;
   const auto copy_attachment = [&](const agent::AttachmentInfo& attachment) {
     size_bytes = attachment.size_bytes;
-    copy_export_to_file(attachment.read_only_uri, path, file_format);
+    copy_export_to_file(attachment.read_only_uri, path, file_format, [&] {
+      // `keel volume attach` on this host returns the same attachment.
+      is_shared = !attachment.is_read_only && has_other_client(options.name);
+      if (!is_shared) return;
+      throw Error(StatusCode::kConflict,
+                  fmt::format("another client has connected to volume \"{}\" during the export, so "
+                              "it stays attached; repeat the export",
+                              options.name));
+    });
   };
   api::ControlClient client = connect_to_controllers();
   const std::optional<api::VolumeInfo> volume = find_volume(client, options.name);
@@ -141,8 +167,8 @@ void export_volume(const ExportOptions& options, Format format) {
   defer_stop_signals();
   if (attachment && attachment->is_read_only) {
     copy_attachment(*attachment);
-  } else if (!volume || !volume->holder || volume->origin == volume->name) {
-    use_attachment(options.name, copy_attachment);
+  } else if (!volume || !volume->holder || is_attached_snapshot(client, *volume)) {
+    use_attachment(options.name, copy_attachment, is_shared);
   } else {
     // An attached volume changes during the copy.
     const api::SnapshotName snapshot{volume->name, "export-" + api::generate_request_id()};

@@ -457,6 +457,19 @@ void print_nvme_attachment(const agent::AttachmentInfo& attachment, Format forma
 
 }  // namespace
 
+bool is_attached_snapshot(api::ControlClient& client, const VolumeInfo& volume) {
+  // A clone can have its origin's name too: that of an image, or of another tenant's snapshot.
+  const std::optional<api::SnapshotName> name = api::split_snapshot_name(volume.name);
+  if (!name || volume.origin != volume.name) return false;
+  try {
+    client.get_snapshot(*name);
+    return true;
+  } catch (const Error& error) {
+    if (error.get_code() != StatusCode::kNotFound) throw;
+    return false;
+  }
+}
+
 void print_volume(const VolumeInfo& volume, Format format) {
   if (format == Format::kJson) return print_control_json(volume);
   std::vector<Row> rows{

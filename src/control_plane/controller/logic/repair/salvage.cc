@@ -4,6 +4,7 @@
 #include "control_plane/controller/logic/placement/placement.h"
 #include "control_plane/controller/logic/repair/replacement.h"
 #include "control_plane/controller/logic/volume_backups/backup_catalog.h"
+#include "control_plane/controller/logic/volume_backups/backup_jobs.h"
 #include "control_plane/controller/logic/volumes/clones.h"
 #include "keel/status.h"
 
@@ -112,6 +113,7 @@ Transaction plan_record_salvage(const Context& context, const VolumeRecord& curr
 
 std::vector<api::LostStripe> list_lost_stripes(const Context& context, const VolumeRecord& volume) {
   check_writable(volume);
+  check_not_being_restored(volume);
   std::vector<api::LostStripe> stripes;
   for (const VolumeRecord* record : context.state.list_lineage(volume))
     std::ranges::move(list_record_stripes(context, *record), std::back_inserter(stripes));
@@ -120,6 +122,7 @@ std::vector<api::LostStripe> list_lost_stripes(const Context& context, const Vol
 
 Transaction plan_salvage(const Context& context, const VolumeRecord& current) {
   check_writable(current);
+  check_not_being_restored(current);  // The job would continue after the writes that are lost.
   for (const VolumeRecord* record : context.state.list_lineage(current)) {
     Transaction writes = plan_record_salvage(context, *record);
     if (writes.empty()) continue;

@@ -62,9 +62,9 @@ Transaction plan_obsolete_snapshot_deletion(const Context& context, const api::B
     if (volume == nullptr) continue;
     for (const SnapshotRecord* snapshot :
          list_snapshot_records(context.state, context.state.get_current_volume(*volume))) {
-      const bool is_obsolete = is_complete ? api::is_backup_snapshot_name(snapshot->name) &&
-                                                 snapshot->snapshot_id < member.snapshot_id
-                                           : snapshot->name == backup.snapshot_name;
+      const bool is_obsolete =
+          is_taken_by_backup(*snapshot) && (is_complete ? snapshot->snapshot_id < member.snapshot_id
+                                                        : snapshot->name == backup.snapshot_name);
       // An attached snapshot stays until the next backup.
       if (is_obsolete && !describe_snapshot(context.state, *snapshot).holder)
         return plan_snapshot_deletion(context, snapshot->volume_id, snapshot->snapshot_id);

@@ -117,6 +117,18 @@ bool is_job_snapshot(const ClusterState& state, const BackupJobRecord& job,
   });
 }
 
+// Returns an error if `job` is a restore that has lost a volume. An attempt does not notice the
+// deletion of one that it has finished.
+std::optional<std::string> find_deleted_target(const ClusterState& state,
+                                               const BackupJobRecord& job) {
+  if (job.info.kind != BackupJobKind::kRestore) return std::nullopt;
+  for (std::size_t index = 0; index < job.volume_ids.size(); ++index) {
+    if (state.find_volume(job.volume_ids[index]) == nullptr)
+      return fmt::format("volume \"{}\" has been deleted", job.info.volume_names[index]);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Write make_write(const ClusterState& state, BackupJobRecord job) {
@@ -265,7 +277,7 @@ Transaction plan_backup_report(const Context& context, const api::BackupReport& 
   } else if (report.state == BackupJobState::kFailed) {
     finish_job(job, report.error.value_or(""), time_ms);
   } else if (report.state == BackupJobState::kSucceeded) {
-    finish_job(job, std::nullopt, time_ms);
+    finish_job(job, find_deleted_target(state, job), time_ms);
   }
   transaction.push_back(make_write(state, std::move(job)));
   return transaction;

@@ -211,6 +211,10 @@ Transaction plan_joint_deletion(const ClusterState& state,
   return state.add_releases(std::move(transaction));
 }
 
+bool is_taken_by_backup(const SnapshotRecord& snapshot) {
+  return api::is_backup_snapshot_name(snapshot.name) && snapshot.create_request_id == snapshot.name;
+}
+
 void check_snapshots_unused(const ClusterState& state, const VolumeRecord& volume) {
   for (const VolumeRecord* owner : state.list_lineage(volume))
     check_no_reader(state, owner->volume_id, owner->snapshot_ids);

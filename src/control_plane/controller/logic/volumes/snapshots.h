@@ -37,6 +37,9 @@ void check_snapshot_limits(const Context& context, std::size_t added_count);
 SnapshotRecord start_snapshot(const Context& context, const api::CreateSnapshotRequest& request,
                               std::uint64_t creation_time_ms, Placer& placer, VolumeRecord& volume);
 
+// Returns whether a backup has taken `snapshot` for itself. A user may choose such a name too.
+bool is_taken_by_backup(const SnapshotRecord& snapshot);
+
 // Throws Error with kConflict if one of the volume's snapshots is attached.
 void check_snapshots_unused(const ClusterState& state, const VolumeRecord& volume);
 

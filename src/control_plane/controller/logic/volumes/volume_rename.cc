@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "control_plane/controller/logic/volume_backups/backup_jobs.h"
 #include "control_plane/controller/logic/volumes/snapshots.h"
 #include "keel/status.h"
 
@@ -22,6 +23,7 @@ Transaction plan_rename(const Context& context, const VolumeRecord& volume,
     check_name_unused(context, to_string(api::SnapshotName{new_name, snapshot->name}));
   // The record of an attached snapshot has the volume's name in its own.
   check_snapshots_unused(state, volume);
+  check_not_being_restored(volume);  // The job attaches each of its volumes by name.
 
   VolumeRecord renamed = volume;
   renamed.name = new_name;

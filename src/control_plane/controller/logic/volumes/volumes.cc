@@ -313,7 +313,7 @@ Transaction plan_delete(const Context& context, VolumeId volume_id, bool deletes
   if (!volume->is_deleting && !deletes_snapshots) check_not_being_backed_up(state, *volume);
   // The snapshots that backups have taken only serve the next backup.
   const auto is_user_snapshot = [](const SnapshotRecord* snapshot) {
-    return !api::is_backup_snapshot_name(snapshot->name);
+    return !is_taken_by_backup(*snapshot);
   };
   if (const auto snapshot_count =
           std::ranges::count_if(list_snapshot_records(state, *volume), is_user_snapshot);
