@@ -69,8 +69,9 @@ def get_used_bytes(cluster):
     "create_clones", [clone_one_snapshot, clone_deleted_snapshots, clone_deleted_clones])
 def test_clones_stay_thin_through_a_drain_and_a_rebuild(start_cluster, create_clones):
     cluster = start_cluster(nodes=5, media="ram")
-    cluster.reconfigure_process("controller-0", "spread_clones = false")
-    cluster.wait_until_healthy()
+    if create_clones is clone_one_snapshot:  # The others cause no caches.
+        cluster.reconfigure_process("controller-0", "spread_clones = false")
+        cluster.wait_until_healthy()
     family = Family(cluster)
     create_clones(family)
     # Each of the two replicas has the image, and less than that in changes and map pages.
@@ -87,6 +88,25 @@ def test_clones_stay_thin_through_a_drain_and_a_rebuild(start_cluster, create_cl
     for name in family.contents:
         family.open_disk(name).verify_volume()
     wait_until(lambda: 2 * SIZE_BYTES < get_used_bytes(cluster) < moved_bytes_max,
+               "the moved clones are thin")
+
+
+def test_clones_of_caches_stay_thin_through_a_drain_and_a_rebuild(start_cluster):
+    cluster = start_cluster(nodes=5, media="ram")
+    family = Family(cluster)
+    clone_one_snapshot(family)
+
+    def get_replica_nodes():
+        return {name: cluster.get_stripe_nodes(name)[:2] for name in family.contents}
+    assert len(set().union(*get_replica_nodes().values())) > 2
+    drained_node, wiped_node = get_replica_nodes()[f"clone-{CLONE_COUNT - 1}"]
+    cluster.run_keel("node", "drain", drained_node, "--wait=150")
+    cluster.wipe_node(wiped_node)
+    cluster.wait_until_healthy()
+    for name in family.contents:
+        family.open_disk(name).verify_volume()
+    # The snapshot and up to three caches have two replicas each. Without sharing, there are 42.
+    wait_until(lambda: 4 * SIZE_BYTES < get_used_bytes(cluster) < 10 * SIZE_BYTES,
                "the moved clones are thin")
 
 

@@ -137,10 +137,13 @@ class ClonePlacement {
     return context_.policy.spreads_clones && get_allocated_bytes(draft_.origin) <= kSpreadBytesMax;
   }
 
-  // Witnesses that stay together would take the space of another source's replicas.
+  // Witnesses that stay together would take the space of another source's replicas. But a volume
+  // with one clone of each snapshot gets no caches, and scattered witnesses would exclude each
+  // store as the target of a move for some of them, which then need a further copy.
   VolumeRecord fork_from(const Source& source, Placer& placer) const {
+    const bool is_first_clone = !source.volume->image && source.clone_count == 0;
     return fork_clone(context_, draft_, *source.snapshot, placer,
-                      /*groups_witnesses=*/!may_spread());
+                      /*groups_witnesses=*/!may_spread() || is_first_clone);
   }
 
   std::size_t get_crowded_count() const { return std::max(kCrowdedCloneCountMin, sources_.size()); }
