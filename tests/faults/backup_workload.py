@@ -46,7 +46,7 @@ class BackupWorkload(GroupWorkload):
         image_data = self.generator.randbytes(VOLUME_BYTES)
         image_path = self.history_path.with_name("image.raw")
         image_path.write_bytes(image_data)
-        self.cluster.create_volume("golden", VOLUME_BYTES)
+        self.cluster.create_volume("golden", VOLUME_BYTES, copies=copy_count)
         self.cluster.repeat_keel("volume", "assign", "golden", "agent")
         self.cluster.run_keel("volume", "import", "golden", image_path)
         self.cluster.run_keel("snapshot", "create", "golden@v1")
