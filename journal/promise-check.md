@@ -241,3 +241,44 @@ but longer than the 0.3 s of the other scans, and was not traced.
 | A damaged map page is repaired, and costs no store | The store's identifier, and the final reads |
 | A full store with snapshots answers reads and trims | Thousands of trims that each need a map page |
 | After faults, I/O resumes, commands succeed and the cluster heals unaided | Within 180 s after each episode. No process may exit by itself |
+
+## Groups, backups and images
+
+A model that had not written these features listed what their documents promise, and checked it on real processes with MinIO.
+
+| Promise | Evidence | Verdict |
+|---|---|---|
+| A group has every write that was acknowledged before one of its writes was submitted, on any host | A chain of dependent writes on two hosts; each group is read at its creation, before its deletion and at the end | Kept |
+| A group is whole or absent, and a confirmed one exists | The listing after each creation, and after each restore of the control plane | Kept |
+| A complete backup restores its snapshots exactly, at one instant | `run_faults.py --backups`: the same chain, and a model of all other bytes, on two clones of an image | Kept |
+| That holds after any other backup's deletion, and when daemons, controllers or nodes crash or pause | The same runs. Half of the jobs also get a killed or paused daemon, or a killed S3 server | Kept |
+| A complete backup stays listed, also after a restore of the control plane | The catalog after each creation and each such restore | Kept |
+| An incremental backup is right after a trim, resize, rollback, conversion, rebuild or its base's deletion | 270 random steps against a model, and directed runs during a job | Kept |
+| Damage in the bucket fails a restore, and never returns wrong data | Packs, indexes and descriptors that were swapped, cut, extended or replaced | Kept |
+| A restore gives all of its volumes or none | Directed overlaps | **Violated**, and fixed: see below |
+| A backup deletes only its own snapshots | A user's snapshot with a similar name | **Violated**, and fixed |
+| A deletion frees the objects that no other backup needs | The bucket is empty after the last deletion | Kept, except [after a restore of the control plane](../docs/known-issues.md#backups) |
+| A publication survives its leader, and never completes with wrong data | A killed or paused leader, a killed or wiped node, a deleted or corrupt source | Kept |
+
+With the seeds 1, 2 and 4, 13 minutes had 292 faults of the cluster and 67 of backup jobs. They read groups 350 times, and took 76 backups, deleted 67 and
+compared 68 restores. A daemon that skips the zero ranges of packs violates the check within 12 faults. A first run with three copies failed through
+an error of the workload, whose source volume had two copies while nodes were wiped in pairs.
+
+Random runs found nothing. Reading the code for names that stand in for identities, and for commands that a job does not exclude, found these:
+
+| Overlap | Effect | Fix |
+|---|---|---|
+| Two volumes of a restore swap their names | Each got the other's data, because an attempt attaches by name | The rename is refused |
+| A stale replica is salvaged during a restore | The job continued behind 24 MiB of lost writes, and succeeded | The salvage is refused; cancel the job |
+| A volume is deleted after the restore has finished it | The job succeeded without it | The job fails |
+| A user's snapshot is named `backup-$(date +%s%6N)` | The next backup deleted it, and `volume delete` would have too | The snapshot must also have the daemon's `request_id` |
+| An attached clone has its image's name | `volume export` took it for an attached snapshot, copied it during its writes and detached it by force | It looks the snapshot up |
+| A client attaches a volume that is being exported | The export succeeded, and disconnected it | It fails, and leaves the attachment. A client that has left by then is [not seen](../docs/known-issues.md#lost-or-wrong-data) |
+
+Exporting every volume from a snapshot would close the last gap. But a pending snapshot books the volume's size and a quota, and a host's token cannot delete it.
+
+**A test that had been relaxed.** With images, the tests of clone sharing set `spread_clones = false`. Under the default, three of their four cases failed. Two of those clone one
+snapshot 20 times, and must fail, because caches are further copies; a new test bounds that space. The third has one clone of each snapshot, as Kubernetes makes them, and so no cache. Its drain sent 2.5 copies of the family, where the
+test allows 2. A snapshot's first clone now keeps its witness with its family again, and both cases without caches pass under the default.
+
+Not checked: temporary disk errors, which only the simulator injects, a salvage during a backup's creation, and two clusters that write to one prefix.
