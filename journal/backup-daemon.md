@@ -27,3 +27,33 @@ Problems of backups are a separate list in the status. As a part of `is_healthy`
 Debian 12's libcurl signs the query as it is given, and does not hash an upload. The client therefore sorts and encodes its one query itself, and passes
 `x-amz-content-sha256`, which that version honors. The server then also verifies each upload. The tests check this against MinIO, with a secret that has `/` and `+`. No
 other server was tried.
+
+## Faults
+
+Beside the tests, one run of 170 s killed, stopped and paused daemons and killed the S3 server 35 times, during 31 rounds of a backup, a deletion and a compared restore. 16 of
+91 jobs needed another attempt. Every restore was right, and the bucket was empty after the last deletion. Five mutations of the deletion's and the resumption's rules each fail a `CopyTest`.
+
+A wrong guess: a "full" bucket was to become healthy with the next upload of at least the refused size. The repeated pack was 224 bytes smaller, because the shards had cut
+its listing at other offsets. Packs now merge adjacent ranges.
+
+## Speed
+
+No quiet machine was available, so all of this is from a guest with a load of 40 to 100. The CPU times are steadier than the rates.
+
+| CPU seconds for each GB | Backup | Restore |
+|---|---|---|
+| The daemon's one thread that polls the volume | 0.65 | 1.0 to 1.2 |
+| The whole daemon, on average over both | 2.4 | 2.4 |
+| All four shards' threads | 1.2 | 2.4 to 4.6 |
+
+So one job can reach about 1.5 GB/s in a backup, and 850 MB/s in a restore, whose thread encrypts each block and sends it twice. The best runs had 1,185 and 655 MB/s, on 24 shared CPUs.
+In the others that thread waited for a CPU up to three times as long as it ran.
+
+The engine can move stripes to [helper cores](several-cores.md), which should lift the restore's bound. With two helpers the busiest thread takes 0.5 to 0.6 s for each GB, but these alternating runs on 7 CPUs show no gain:
+
+| `helper_threads` | Backup, MB/s | Restore, MB/s | The daemon's CPU seconds for each GB | The server's own rate of puts |
+|---|---|---|---|---|
+| 0 | 511, 479, 639 | 298, 318, 458 | 2.4, 2.5, 2.3 | 502, 865, 1,433 |
+| 2 | 423, 746, 541 | 226, 443, 303 | 3.4, 2.7, 2.7 | 723, 1,078, 1,362 |
+
+So they are off by default. The next step is `bench/backup --helper-threads 2` on an idle machine, with `--daemon-cpus` for the neighbor's p99.

@@ -16,6 +16,7 @@ constexpr std::size_t kTextBytesMax = 300;
 constexpr std::size_t kDaemonNameBytesMax = 200;
 constexpr std::uint64_t kBytesPerSecondMin = 1 << 20;
 constexpr std::uint32_t kTransferCountMax = 256;
+constexpr std::uint32_t kHelperCountMax = 16;
 
 std::string get_host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
@@ -74,6 +75,8 @@ BackupConfig load_backup_config(const std::filesystem::path& path) {
       table.get_integer("jobs", 1, api::kDaemonJobCountMax, config.job_count_max);
   config.transfer_count_max =
       table.get_integer("transfers_per_job", 1, kTransferCountMax, config.transfer_count_max);
+  config.helper_count =
+      table.get_integer("helper_threads", 0, kHelperCountMax, config.helper_count);
   config.scan_interval = table.get_duration("scan_interval", config.scan_interval);
   if (config.scan_interval < 1s) table.reject_value("scan_interval", "expected at least 1 s");
   table.reject_unknown_keys();

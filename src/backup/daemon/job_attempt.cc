@@ -16,9 +16,6 @@ namespace {
 using api::BackupJobKind;
 using api::BackupJobState;
 
-// One thread writes less than 1 GB/s. See journal/backup-daemon.md.
-constexpr std::uint32_t kHelperCount = 2;
-
 config::ClientConfig select_tenant(config::ClientConfig access, const std::string& tenant) {
   access.tenant = tenant;
   return access;
@@ -94,7 +91,7 @@ void JobAttempt::run_job(const Bucket& bucket) {
 
 void JobAttempt::create_backup(const Bucket& bucket) {
   if (backup_.members.front().snapshot_id == SnapshotId{}) take_snapshots();
-  Client client{ClientIdentity{access_, api::format_backup_holder(job_), kHelperCount}};
+  Client client{ClientIdentity{access_, api::format_backup_holder(job_), config_.helper_count}};
   std::uint64_t finished_bytes = 0;
   for (std::size_t index = 0; index < backup_.members.size(); ++index) {
     api::BackupMember& member = backup_.members[index];
@@ -137,7 +134,7 @@ void JobAttempt::take_snapshots() {
 void JobAttempt::download_backup(const Bucket& bucket) {
   std::optional<Client> client;
   if (job_.kind == BackupJobKind::kRestore)
-    client.emplace(ClientIdentity{access_, api::format_backup_holder(job_), kHelperCount});
+    client.emplace(ClientIdentity{access_, api::format_backup_holder(job_), config_.helper_count});
   std::uint64_t finished_bytes = 0;
   for (std::size_t index = 0; index < backup_.members.size(); ++index) {
     const api::BackupMember& member = backup_.members[index];
