@@ -262,7 +262,8 @@ A model that had not written these features listed what their documents promise,
 
 With the seeds 1, 2 and 4, 13 minutes had 292 faults of the cluster and 67 of backup jobs. They read groups 350 times, and took 76 backups, deleted 67 and
 compared 68 restores. A daemon that skips the zero ranges of packs violates the check within 12 faults. A first run with three copies failed through
-an error of the workload, whose source volume had two copies while nodes were wiped in pairs.
+an error of the workload, whose source volume had two copies while nodes were wiped in pairs. With that corrected, the same seed had 170 faults, 234 reads of groups and
+40 restores without a violation. One of its 31 backups failed, and was not listed.
 
 Random runs found nothing. Reading the code for names that stand in for identities, and for commands that a job does not exclude, found these:
 
