@@ -41,7 +41,13 @@ The tail was the shards' own stalls, since their caches were still growing. One 
 | Map misses for each read | 0.74 | 0.71 | 0.29 | 0.28 |
 | Longest premium request, ms | 1 | 2 | 2 | 3 |
 
-The contended phases miss far less than the 0.75 of uniform reads, so their throughput is too favorable. The cause is not known.
+The contended phases miss far less than the 0.75 of uniform reads, so their throughput is too favorable. The next section has the cause.
+
+## Why the contended phases missed so rarely
+
+The four groups had equal shares of the data. The aggressors sent nine of ten requests, to a quarter of it: 2 TiB on a shard whose cache maps 2.1 TiB. The cache keeps what is used
+often, so it did its job, and the benchmark was wrong. The aggressors now get 80% of the data. Their phases then missed for 0.72 and 0.66 of the reads at 1.5 TiB on a shard,
+and for 0.85 and 0.79 at 3 TiB. The price is that each victim has a quarter of its former size; alone, they still miss for 0.53 to 0.59.
 
 ## A node down
 
@@ -53,3 +59,15 @@ the warm-up was long enough to fill those smaller caches. They had reserved 64,0
 | Worst p99 ÷ budget | 0.86 | 0.94 | 0.95 | **1.09** |
 
 An earlier test of this case, with another load, had 18 to 24 budgets. The runs with 5 GiB miss the budget by as much, so the map is probably not what remains.
+
+## Fully booked at 8 TiB
+
+`bench/full-disks --seconds 4` ages the stores first, and then raises 64 volumes' reservations to 99% of what admission sells. They offer 95% of that, uniformly. One run each, on a quiet
+machine that lost 0.2 s to its host. No block was wrong, of 5 million.
+
+| Worst p99 ÷ budget | Reserved IOPS | Map misses for each read | All up, 70% reads | A node is killed | It stays down | 30% reads |
+|---|---|---|---|---|---|---|
+| `nvme` | 62,144 | 0.70 to 0.72 | 0.31 | 0.37 | 0.37 | 0.40 |
+| `flash` | 16,896 | 0.74 to 0.75 | 0.31 | 0.37 | 0.58 | **2.54** |
+
+The miss led to [paced checkpoints](checkpoint-pacing.md). Admission has since raised a core's capacity, so `nvme` sells a fifth more.

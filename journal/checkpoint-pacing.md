@@ -33,3 +33,4 @@ The product has 8,000, 0.5 and 512.
 pages of up to 8 ms. A node has those in another thread, so this part now counts at most 200 µs for a step.
 
 **Cost.** Each checkpoint that frees garbage on a large store also writes about 3,000 pages of counts, so by arithmetic a deletion frees about 8 GiB a second unless space is short.
+At 8 TiB, deleting all snapshots and merging all backlogs of an idle store kept it busy for 1,985 s instead of 242; most of that is the idle merge, for which nothing waits.

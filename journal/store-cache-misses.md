@@ -73,3 +73,20 @@ if the rest is zero, which its checker now allows for.
 - **Zeroing an empty TiB** with `qemu-img convert -n` still takes 12.7 s on a busy machine, and uses no space. Each of its requests
   commits on every stripe. The holder would have to remember which ranges are empty. With `--target-is-zero` it takes 0.03 s.
 - **Deleting all snapshots** raised the p99 of lone reads from 376 to 496 µs. An earlier run on a machine with a load of 55 had 4.4 ms, which was not explained; huge-page faults may be the cause.
+
+## What stands in the way now
+
+Later runs at 8 TiB, after [zeroing](zeroing.md) was understood. A repair now pauses at 8,000 waiting blocks, so only the 128th waiting snapshot still forces a long checkpoint.
+
+| Miss | Measurement |
+|---|---|
+| A read takes 3.2 µs, not 1.5 | With 1 GiB and a cache of 1 MiB, the same code and the same share of map misses take **0.89 µs**. The rest is memory latency: a dependent load takes 180 ns within 200 MB of huge pages on this guest, and 315 ns within 6 GB. A read has three or four in the cache and one or two in the backlog |
+| A lone write takes 6.9 to 8.1 µs while leaves are copied from snapshots | A merged leaf raises 256 scattered share counts, which is 43 for a write. They are 34% of all samples, half of that in the prefetch of the bit itself. Sorting them by address first might save 1.3 µs, but every drop of a reference would have to wait for the batch. Not built |
+| A restart takes 3.7 to 5.7 s | It is linear: 0.46, 2.05 and 9.0 s for 0.8, 3.2 and 12.8 TiB. The profile is flat, with decoding and sorting the journal as the largest parts. Less needs a second core, or backlogs that load on demand |
+| Uniform reads take 1.75 to 1.79 device reads | 1.75 at 3.2, 8 and 12.8 TiB. It is 1.79 at 0.8 TiB, where the deltas' fixed memory counts, and in one run at 8 TiB that followed a complete merge. The figure no longer includes the merges of earlier writes, which add up to 0.04 |
+| 1.31 reads with 2.5 GiB a TiB, not 1.05 | That cache holds 70% of the leaves. 95% need 3.2 GiB, or 9.7 bytes an entry where its information is 11 |
+| Merged changes list at 125,000 to 170,000 a second | Reading ahead counted cached leaves among its 16; it no longer does. At 1 TiB that gives 195,000. At 8 TiB a change takes 4.5 to 4.9 µs of CPU time, probably because each leaf scans the entries ahead of it again, and up to 0.81 device reads |
+| Memory with snapshots is 1,033 MiB a TiB | The cache now leaves room for the backlogs' real capacity and for the pages of inverted bits, which took 1 TiB from 1,114 to 1,034. Up to 2% of that is a new divisor, which includes the snapshots' own blocks. The rest was not traced |
+
+**A failed attempt.** The two latencies above suggested a pool of their own for the interior pages, so that those stay in the TLB. A read took 3.6 µs twice with it, and 2.5 to 3.3 without,
+on a loaded machine. After a phase of writes, `find_entry` had the same share of the samples in both. It was removed.
