@@ -32,3 +32,17 @@ after the member became late, once any other member has answered. It also showed
 
 **A wrong test.** The first test passed without the change. A simulated host without power still sent the UDP packets of its
 destructors, so every "crash" and power loss since the switch of the transport had told the clients in order. Such a host is now silent.
+
+## On real nodes
+`bench/failover` up to the pause's end, in phases of 2 and 3 s, on quiet machines. **The final code has not run there.**
+
+| One run each | In flight at the kill, done in 10 ms | Longest: kill; pause | Within a reservation |
+|---|---|---|---|
+| With the TCP connection | 92% | 418; 182 ms | 2 ms |
+| And the changes for busy members | 91% | 809; 403 ms, and the survivors were overloaded in the pause | 2 ms |
+
+Both runs had the defect that lengthened a dead member's timeout, which a trace found afterwards on a loaded machine. That it explains these figures is a
+guess. With four nodes and twelve volumes at half of their peak, all requests in flight at a kill ended within 4.4 ms, in two runs.
+
+**Starved machines get no quick verdict.** If the client and all members run for only 2 ms in every 27, a simulated failover takes 0.3 to 2.4 s after a kill,
+and 1 to 4.4 s after a pause, because the quorum is seldom timely. A real machine with a load of 120 had 3.9 s.
