@@ -66,8 +66,7 @@ def test_export_of_an_attached_volume_leaves_it_as_it_was(shared_cluster, tmp_pa
     shared_cluster.run_keel("volume", "delete", "busy")
 
 
-@pytest.mark.parametrize("stays_connected", [True, pytest.param(False, marks=pytest.mark.xfail(
-    reason="the export sees only the clients that are connected at its end", strict=True))])
+@pytest.mark.parametrize("stays_connected", [True, False])
 def test_export_fails_if_a_client_attaches_the_volume_meanwhile(
         start_cluster, start_process, tmp_path, stays_connected):
     cluster, path = start_cluster(media="ram"), tmp_path / "data.raw"
@@ -80,7 +79,8 @@ def test_export_fails_if_a_client_attaches_the_volume_meanwhile(
     wait_until(lambda: any(entry["connection_count"] for entry in cluster.list_attachments()),
                "qemu-img is connected")
     process.send_signal(signal.SIGSTOP)
-    disk.connect(cluster.attach_volume("data"))
+    uri = cluster.attach_volume("data")
+    disk.connect(uri)
     cluster.run_keel("volume", "update", "data", "--limit-bandwidth=1GiB")
     disk.write_random_blocks(10)
     if not stays_connected:
@@ -88,6 +88,8 @@ def test_export_fails_if_a_client_attaches_the_volume_meanwhile(
     process.send_signal(signal.SIGCONT)
     assert process.wait(TIMEOUT_SECONDS) == 1
     assert not path.exists()
+    if not stays_connected:
+        disk.connect(uri)
     disk.verify_volume()
 
 

@@ -82,7 +82,8 @@ void to_json(nlohmann::json& json, const AttachmentInfo& info) {
           {"core_index", info.core_index},
           {"connection_count", info.connection_count},
           {"failover_count", info.failover_count},
-          {"has_stale_memory", info.has_stale_memory}};
+          {"has_stale_memory", info.has_stale_memory},
+          {"is_modified", info.is_modified}};
 }
 
 void from_json(const nlohmann::json& json, AttachmentInfo& info) {
@@ -98,6 +99,7 @@ void from_json(const nlohmann::json& json, AttachmentInfo& info) {
   json.at("connection_count").get_to(info.connection_count);
   json.at("failover_count").get_to(info.failover_count);
   info.has_stale_memory = json.at("has_stale_memory");
+  info.is_modified = json.at("is_modified");
 }
 
 nlohmann::json AgentClient::make_selector(const std::string& volume_name) const {

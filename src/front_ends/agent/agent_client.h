@@ -41,6 +41,7 @@ struct AttachmentInfo {
   std::uint32_t connection_count = 0;
   std::uint64_t failover_count = 0;
   bool has_stale_memory = false;  // See exports::VolumeExport.
+  bool is_modified = false;  // A write or trim was submitted since the attach or the agent's start.
 };
 
 struct AttachOptions {

@@ -144,6 +144,8 @@ Status ExportedVolume::submit(Request& request) {
   if (!held_volume_)
     return is_fenced() ? Status{StatusCode::kFenced} : Status{StatusCode::kBusy, kLeaseRetryDelay};
   if (status_.has_handed_over) status_.has_handed_over = false;
+  if (request.operation == Operation::kWrite || request.operation == Operation::kTrim)
+    info_.is_modified = true;
   return held_volume_->submit(request);
 }
 

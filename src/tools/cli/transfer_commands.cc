@@ -47,12 +47,14 @@ void use_attachment(const std::string& name,
   detach();
 }
 
-// Waits for the agent to notice that qemu-img has exited.
-bool has_other_client(const std::string& name) {
+// Returns whether a client has written or is still connected. Waits for the agent to notice that
+// qemu-img has exited.
+bool has_had_other_client(const std::string& name) {
   constexpr Duration kDisconnectTimeout = 5s;
   for (const TimePoint deadline = BootClock::now() + kDisconnectTimeout;;) {
     const auto attachment = connect_to_agent().find_attachment(name);
-    if (!attachment || attachment->connection_count == 0) return false;
+    if (!attachment) return false;
+    if (attachment->connection_count == 0) return attachment->is_modified;
     if (BootClock::now() >= deadline) return true;
     std::this_thread::sleep_for(10ms);
   }
@@ -153,7 +155,7 @@ void export_volume(const ExportOptions& options, Format format) {
     size_bytes = attachment.size_bytes;
     copy_export_to_file(attachment.read_only_uri, path, file_format, [&] {
       // `keel volume attach` on this host returns the same attachment.
-      is_shared = !attachment.is_read_only && has_other_client(options.name);
+      is_shared = !attachment.is_read_only && has_had_other_client(options.name);
       if (!is_shared) return;
       throw Error(StatusCode::kConflict,
                   fmt::format("another client has connected to volume \"{}\" during the export, so "
