@@ -145,6 +145,6 @@ long paths keep theirs. **The fix has not run on 400 machines.**
 3. **Slow machines that are not silent.** A starved client fell 14 s behind, although the probe's p99 stayed below 0.4 s on every machine.
    Fewer packets help it, as above. A starved node is either kept, and delays the writes of busy volumes on other machines, or left and
    synced again and again: two such nodes received 54 and 69 MB in a minute.
-4. **Probes** were 6 to 15 for 100 requests without a fault. [A later change](bugs/probe-storm.md) delays them on long paths.
+4. **Probes** were 6 to 15 for 100 requests without a fault. [A later change](bugs/probe-storm.md) delays them on long paths, and another lets a starved client learn its round trip.
 5. **The last 10 s of a rack's return.**
 6. **The queue in the client,** 11 ms at the peak. Overlapping requests, credit and the congestion window are not told apart yet.

@@ -62,3 +62,19 @@ two timeouts teaches the timeout nothing. A model with stalls of 2 to 64 ms gave
 | **The other members are probed after a further timeout on a long path, instead of a quarter (chosen)** | 77, with the same p99 |
 | An unused timeout falls by 1/16 a second instead of 1/4 | 99. Recovery from a congestion would take a minute |
 | Every silence raises the timeout | 110. It would learn to tolerate stalls |
+
+## A third storm: a client that lacks CPU time
+
+`bench/overload --case twice-peak` collapsed on a machine with a load of 30 to 70, and never recovered. Its links drop packets behind a queue of
+0.4 s. Any timer that ran 250 µs late made all earlier samples count as the *base* round trip, in case they had waited for this core. Behind
+such a queue that held for every sample, so the timeout stayed far below the round trip. Each cell is one run on that busy machine.
+
+| | Completed of 10,000 IOPS | Probes for a request | Of 27,000 |
+|---|---|---|---|
+| Before | 3,660; 3,650 | 38; 34 | 4,400 |
+| Only the estimated absence is subtracted | 9,630 | 5.3 | |
+| **And only just after its end** | 10,600, with the warm-up's backlog | 3.3 | 25,400 |
+| And 24 probes of one silence count, in place of 12 | 11,200 | 2.6 | 25,900, and 20,700 against 26,900 in the next phase. Not kept |
+
+The start of the load still causes a storm of some seconds, and the p99 at 27,000 is 4 s. Whether a quiet machine has that is unknown.
+The 400 machines ran with this bug, which probably added to their probes and hid queues from the sharing delay on the starved ones.

@@ -86,7 +86,7 @@ def run_fleet(arguments: argparse.Namespace, scenario: Json) -> tuple[Json, list
         print("warning: skipping a case that needs root, tc and nft", file=sys.stderr)
         return None
     cpu_plan = harness.CpuPlan(FLEET_SIZE, 1, arguments.cpus, aggressor_agent=[], workers=[])
-    with harness.run_cluster(arguments.keel, cpu_plan) as directory:
+    with harness.run_cluster(arguments.keel, cpu_plan, has_default_capacity=False) as directory:
         cluster = Cluster(arguments, directory, cpu_plan,
                           [f"--clients={WORKER_CLIENT_COUNT}",
                            "--partition-command", harness.BENCH_DIRECTORY / "partition-node"])

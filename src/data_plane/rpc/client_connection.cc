@@ -125,7 +125,8 @@ void ClientConnection::on_arrival(const Arrival& arrival) {
     if (sample_us >= 0) {
       const Duration sample = std::max(sample_us, 1) * 1us;
       // The time that a packet has waited for this core is no queue in the network.
-      window_.record_round_trip(sample, now, /*is_inflated=*/now - sample < absence_end_);
+      const bool has_waited = now - sample < absence_end_ && now <= absence_end_ + absence_time_;
+      window_.record_round_trip(sample, now, has_waited ? absence_time_ : Duration{});
       if (is_probe_answer) {
         // The timestamp has whole microseconds.
         answered_probe_times_[0] = std::max(answered_probe_times_[0], now - sample + 2us);
@@ -482,7 +483,11 @@ void ClientConnection::handle_timeout() {
   }
   if (now < deadline_) return client_.get_timers().schedule(timer_, deadline_);
   if (!is_established_) return send_hello();
-  if (now > deadline_ + CongestionWindow::kTargetDelayMin) absence_end_ = now;
+  if (const Duration delay = now - deadline_; delay > CongestionWindow::kTargetDelayMin) {
+    absence_end_ = now;
+    // It began at some time before the deadline.
+    absence_time_ = delay + std::min(get_timeout(), 4 * delay);
+  }
   if (timeout_count_ == 0 && !has_deferred_timeout_) overdue_time_ = deadline_;
   // If this core was the one that stalled, the answer is waiting in its socket.
   if (!has_deferred_timeout_ && has_unread_input()) {

@@ -140,7 +140,8 @@ class ClientConnection final : public Connection {
   TimePoint deadline_ = kNever;  // timer_ may be scheduled earlier.
   TimePoint late_since_;
   TimePoint receive_time_;
-  TimePoint absence_end_;  // The core last returned from missing a deadline then.
+  TimePoint absence_end_;    // The core last returned from missing a deadline then.
+  Duration absence_time_{};  // The estimated length of that absence.
   std::uint32_t credit_bytes_ = CongestionWindow::kInitialBytes;
   std::optional<std::uint32_t> last_deferrable_number_;  // Until the server has received it.
   std::uint16_t server_status_ = 0;

@@ -24,9 +24,9 @@ constexpr Duration kDrainIntervalMin = kSweepInterval / 8;
 
 }  // namespace
 
-void CongestionWindow::record_round_trip(Duration sample, TimePoint now, bool is_inflated) {
+void CongestionWindow::record_round_trip(Duration sample, TimePoint now, Duration absence_time) {
   const bool ends_round = now - sample >= round_start_;
-  if (is_inflated) sample = std::min(sample, base_round_trip_);
+  sample = std::max(sample - absence_time, std::min(sample, base_round_trip_));
   round_minimum_ = std::min(round_minimum_, sample);
   round_sum_ += sample;
   ++sample_count_;

@@ -36,9 +36,9 @@ class CongestionWindow {
     delivered_packet_count_ += delivered_count;
     lost_packet_count_ += lost_count;
   }
-  // `sample` leaves out the time for which the server held the timestamp. If it `is_inflated` by an
-  // unknown time, it counts as the base round trip.
-  void record_round_trip(Duration sample, TimePoint now, bool is_inflated = false);
+  // `sample` leaves out the time for which the server held the timestamp. The packet may have
+  // waited for this core for up to `absence_time`, which is subtracted down to the base.
+  void record_round_trip(Duration sample, TimePoint now, Duration absence_time = {});
 
  private:
   void finish_round(Duration last_sample, TimePoint now);

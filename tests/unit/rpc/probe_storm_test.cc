@@ -183,6 +183,20 @@ TEST_F(ProbeStormTest, FrequentShortStallsOnALongPathAddFewProbes) {
   EXPECT_LE((get_probe_count() - initial_probe_count) * 1000 / take_latencies().size(), 100);
 }
 
+// The core runs for 1 ms in every 3, so it misses most of its deadlines.
+TEST_F(ProbeStormTest, ClientThatLacksCpuTimeLearnsALongQueue) {
+  add_groups(1);
+  set_one_way_latency(200ms, 200ms);
+  start_requests(1, /*mean_interval=*/20ms, /*duration=*/4s);
+  for (int step = 0; step < 3000; ++step) {
+    cores[0].process.set_paused(step % 3 != 0);
+    world.loop.run_for(1ms);
+  }
+  cores[0].process.set_paused(false);
+  for (const Caller& caller : groups[0].callers)
+    EXPECT_GE(caller.connection.get_window().get_round_trip() / 1ms, 350);
+}
+
 TEST_F(ProbeStormTest, StallsOfASecondOnASlowNetworkAddFewProbes) {
   set_one_way_latency(1500us, 10ms);
   add_groups(150);
