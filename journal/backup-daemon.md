@@ -46,7 +46,7 @@ No quiet machine was available, so all of this is from a guest with a load of 40
 | The whole daemon, on average over both | 2.4 | 2.4 |
 | All four shards' threads | 1.2 | 2.4 to 4.6 |
 
-So one job can reach about 1.5 GB/s in a backup, and 850 MB/s in a restore, whose thread encrypts each block and sends it twice. The best runs had 1,185 and 655 MB/s, on 24 shared CPUs.
+So one job can reach about 1.5 GB/s in a backup, and 850 MB/s in a restore, whose thread encrypts each block and sends it twice. The best runs had 1,185 and 844 MB/s, on 24 shared CPUs.
 In the others that thread waited for a CPU up to three times as long as it ran.
 
 The engine can move stripes to [helper cores](several-cores.md), which should lift the restore's bound. With two helpers the busiest thread takes 0.5 to 0.6 s for each GB, but these alternating runs on 7 CPUs show no gain:
@@ -56,4 +56,4 @@ The engine can move stripes to [helper cores](several-cores.md), which should li
 | 0 | 511, 479, 639 | 298, 318, 458 | 2.4, 2.5, 2.3 | 502, 865, 1,433 |
 | 2 | 423, 746, 541 | 226, 443, 303 | 3.4, 2.7, 2.7 | 723, 1,078, 1,362 |
 
-So they are off by default. The next step is `bench/backup --helper-threads 2` on an idle machine, with `--daemon-cpus` for the neighbor's p99.
+So they are off by default. The next step is `bench/backup --helper-threads 2` on an idle machine. Of three more such runs at a load above 120, two showed no gain either, and one gave no result within its 70 s.
