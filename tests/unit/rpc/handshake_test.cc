@@ -159,7 +159,12 @@ TEST_F(HandshakeTest, ConnectionWithoutAProofExpiresEarly) {
   EXPECT_EQ(caller.disconnect_count, 1);
 }
 
-TEST_F(HandshakeTest, TwoThousandClientsReconnectWithinTheBudgetBesideLiveRequests) {
+// The parameter is whether the server crashes. Otherwise it closes all connections at once.
+class ServerRestartTest : public HandshakeTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Crashes, ServerRestartTest, testing::Bool());
+
+TEST_P(ServerRestartTest, TwoThousandClientsReconnectWithinTheBudgetBesideLiveRequests) {
   constexpr std::size_t kClientCount = 2000;
   ClientCore crowd_core{world, HostId{3}};
   std::deque<Caller> crowd;
@@ -174,14 +179,17 @@ TEST_F(HandshakeTest, TwoThousandClientsReconnectWithinTheBudgetBesideLiveReques
   const auto is_crowd_established = [&] { return established_count == kClientCount; };
   ASSERT_TRUE(world.loop.run_until(is_crowd_established, 600ms));
 
-  echo.server.reset();  // It tells all clients at once.
+  if (GetParam()) echo.crash();
+  echo.server.reset();
   echo.start();
   caller.set_closed_loop(kRead, 1);
   for (Caller& member : crowd) member.post_calls({});
   ASSERT_TRUE(world.loop.run_until([&] { return established_count < kClientCount; }, 250ms));
   const TimePoint start_time = world.loop.get_time();
-  ASSERT_TRUE(world.loop.run_until(is_crowd_established, 600ms));
   const Statistics& statistics = get_server_statistics();
+  // After a crash, a client counts as established until it has noticed that.
+  ASSERT_TRUE(world.loop.run_until(
+      [&] { return statistics.handshake_count >= kClientCount && is_crowd_established(); }, 600ms));
   EXPECT_GE(world.loop.get_time() - start_time,
             Duration{1s} * (kClientCount - 10) / Server::Options{}.handshakes_per_second);
   EXPECT_LE(statistics.handshake_count, kClientCount + 1);
