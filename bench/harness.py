@@ -293,8 +293,11 @@ def write_client_config(directory: Path, file_name: str, agent_socket: Path) -> 
 
 
 def run_bench(arguments: argparse.Namespace, directory: Path, cpu_plan: CpuPlan, scenario: Path,
-              options: Sequence[str | Path] = ()) -> Json:
-    """Returns the report of `keel bench`, and exits if that fails."""
+              options: Sequence[str | Path] = (), *, allows_refusals: bool = False) -> Json:
+    """Returns the report of `keel bench`.
+
+    Exits if that fails or, without `allows_refusals`, if admission has refused a volume.
+    """
     report_path = directory / "report.json"
     command = [arguments.keel, "bench", scenario, "--directory", directory,
                "--output", report_path, *options]
@@ -308,6 +311,9 @@ def run_bench(arguments: argparse.Namespace, directory: Path, cpu_plan: CpuPlan,
             print_log_tails(directory)
             sys.exit(f"keel bench failed with exit code {bench.returncode}")
     report: Json = json.loads(report_path.read_text())
+    if report["refused_volume_count"] > 0 and not allows_refusals:
+        sys.exit(f"admission refused {report['refused_volume_count']} volumes of the scenario: "
+                 f"{report['first_refusal']}")
     return report
 
 

@@ -56,7 +56,7 @@ def age_stores(arguments: argparse.Namespace, directory: Path, cpu_plan: CpuPlan
     path.write_text(harness.format_toml(scenario | {"phase": [
         {"name": "setup", "groups": [], "warm_up": "0", "duration": "1ms"}]}))
     harness.run_bench(argparse.Namespace(**vars(arguments) | {"json": True}), directory, cpu_plan,
-                      path, [VOLUME_SET_OPTION])
+                      path, [VOLUME_SET_OPTION], allows_refusals=True)
     volumes = json.loads(subprocess.check_output(
         [arguments.keel, "volume", "list", "--json"],
         env=os.environ | {"KEEL_CONFIG": str(directory / "client.toml")}))

@@ -59,7 +59,7 @@ class Cluster:
         path.write_text(harness.format_toml(
             {"group": groups, "phase": [defaults | phase for phase in phases]}))
         report = harness.run_bench(self.arguments, self.directory, self.cpu_plan, path,
-                                   [f"--interface={self.interface}"])
+                                   [f"--interface={self.interface}"], allows_refusals=True)
         return report | {"phases": {
             phase["name"]: phase | {"groups": {group["name"]: group for group in phase["groups"]}}
             for phase in report["phases"]}}

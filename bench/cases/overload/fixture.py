@@ -8,7 +8,6 @@ import json
 import os
 import ssl
 import subprocess
-import sys
 import threading
 import tomllib
 import urllib.request
@@ -113,8 +112,6 @@ class Cluster:
                                            self.bench_options)
             finally:
                 self.is_bench_finished.set()
-        if report["refused_volume_count"] > 0:
-            sys.exit(report["first_refusal"])
         return report, observation.result()
 
 
