@@ -156,6 +156,8 @@ last had 0.89. The first two columns are single runs on 24 vCPUs that other work
 | Peak MiB | 2,276 | About 1,750 before the storm | 2,025 |
 | Peak MiB after a restart | Over 2,600 | 3,330 to 3,640 | 2,170 |
 
+A second run of all changes, on 31 vCPUs at a load of 25 to 53, had 1,104 creations and 1,284 attaches a second, and peaks of 2,086 and 2,142 MiB.
+
 **The benchmark had never read the memory of a restarted controller,** which was twice that of a running one. It does now.
 
 | Change | Gain by itself |
@@ -187,4 +189,7 @@ Neither is short of CPUs: the controllers, etcd and the load used about six. Tim
   takes two requests. The restart and the same 45,000 attaches together took less time than those attaches alone at first, so that rate varies by more than half.
 - The rebalancer moves members while the fleet fills, because three hosts on a store are uneven. Its claims take turns with the creations, and the synthetic nodes never
   finish its copies.
+- Four malloc arenas in place of 16 gave peaks of 2,005 and 2,096 MiB, and were not kept. That run had a load of 137 to 177, so it says nothing about their cost. It
+  missed most targets for time, and 527 nodes counted as down in its storm.
+- About 1,650 MiB are records and indexes. The largest part that could go is the backup's encoded copy of all records, 240 MiB.
 - Not tried: huge pages for the heap, and each controller's watch on an etcd member of its own.
