@@ -1,6 +1,8 @@
 """A volume whose reservation exceeds an agent core, so that its stripes run on other cores."""
 
+import os
 import re
+import signal
 
 import nbd
 import pytest
@@ -77,6 +79,24 @@ def test_snapshot_resize_and_fencing(cluster, disk, run_on_second_host):
     with pytest.raises(nbd.Error):
         disk.write_random_blocks(1)
     successor.verify_volume()
+
+
+def test_agent_stops_while_a_helper_has_pieces_in_flight(cluster, disk, start_process):
+    """The cluster's teardown fails if the agent's log shows a crash."""
+    for _ in range(10):
+        uri = cluster.attach_volume("data")
+        wait_for_helpers(cluster, 1)
+        load = start_process("fio", "--name=load", "--thread", "--ioengine=nbd", f"--uri={uri}",
+                             "--rw=randread", "--iodepth=64", "--numjobs=2", "--time_based",
+                             "--runtime=1h", "--output=/dev/null")
+        wait_until(lambda: cluster.list_attachments()[0]["connection_count"] >= 2, "fio connects")
+        disk.connect(uri)
+        disk.verify_volume()
+        disk.write_random_blocks(10)
+        os.kill(cluster.get_processes()["agent"]["pid"], signal.SIGTERM)
+        wait_until(lambda: not cluster.get_processes()["agent"].get("pid"), "the agent has exited")
+        load.kill()
+        cluster.run_dev("start", "agent")
 
 
 def test_lease_moves_between_hosts(disk, run_on_second_host):

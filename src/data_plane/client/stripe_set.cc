@@ -116,9 +116,14 @@ void StripeSet::resubmit_pieces() {
   visit_helpers([](ExecutorLink& link) { link.remote->resubmit_pieces(); });
 }
 
+// A helper polls again as soon as the call returns, so its holders must forget the pieces in it.
 void StripeSet::discard_pieces() {
   executor_.discard_pieces();
-  visit_helpers([](ExecutorLink& link) { link.remote->discard_pieces(); });
+  visit_helpers([this](ExecutorLink& link) {
+    for (std::uint32_t index = 0; index < holders_.size(); ++index)
+      if (stripe_links_[index] == &link) holders_[index]->stop();
+    link.remote->discard_pieces();
+  });
 }
 
 std::uint32_t StripeSet::get_core_index(std::uint32_t stripe_index) const {
