@@ -16,10 +16,12 @@ import time
 import tomllib
 from pathlib import Path
 
-from harness import KEEL_BINARY, TIMEOUT_SECONDS, DevCluster, format_flags, run_command, run_keel
+from harness import (
+    KEEL_BINARY, TIMEOUT_SECONDS, DevCluster, format_flags, read_url, run_command, run_keel)
 
 FIRST_GROUP_ID = 60_000
 HOST_NAMES = ["agent", "agent-1"]
+CORE_CAPACITY_IOPS = 3900  # Only for agents with several cores.
 
 
 class Process:
@@ -114,7 +116,7 @@ class FaultCluster(DevCluster):
         ended_count = sum(event.is_set() for event in self.disconnect_events)
         return lambda: len(self.disconnect_events) > ended_count
 
-    def start(self, store_size, **options):
+    def start(self, store_size, agent_core_count=None, **options):
         """`store_size` is None for stores without a limit."""
         defaults = {"polling": "block", "controllers": 3, "capacity_iops_min": 40_000}
         self.run_dev("up", *format_flags(defaults | options))
@@ -136,6 +138,10 @@ class FaultCluster(DevCluster):
             for prefix in ("agent", "controller", "etcd", "node"))
         for node in self.nodes if store_size else []:
             replace_in_config(node.directory, r"\[\[shard]]", f"[[shard]]\nsize = '{store_size}'")
+        for agent in self.agents if agent_core_count else []:
+            replace_in_config(agent.directory, r"core_(capacity_iops|count) = .*", "")
+            replace_in_config(agent.directory, r"\A", f"core_count = {agent_core_count}\n"
+                              f"core_capacity_iops = {CORE_CAPACITY_IOPS}\n")
         if self.network:
             self.network.mark_connections(self.processes)
         for process in self.processes:
@@ -172,6 +178,12 @@ class FaultCluster(DevCluster):
             r"agent_socket = .*", 'agent_socket = "absent.sock"', self.config_path.read_text()))
         run_keel("cluster", "status", "--wait-healthy", TIMEOUT_SECONDS - 10,
                  config_path=config_path)
+
+    def count_helpers(self):
+        """Returns the number of helper cores of the first agent's volumes."""
+        address = read_config(self.agents[0].directory)["metrics_listen"]
+        metrics = read_url(f"http://{address}/metrics")
+        return int(re.search(r"(?m)^keel_agent_helper_cores (\d+)", metrics)[1])
 
     def copy_node(self, node):
         """Returns a process with a copy of a stopped node's directory, and other ports."""

@@ -35,6 +35,8 @@ from workload import RecordedVolume, finish_volumes, run_recorder_command
 STRIPE_COUNTS = [1, 2, 4, 8]
 # The default rate is within the first two reservations, and slightly above the third.
 TIERS = ["performance", "premium", "standard"]
+# Through NBD, it exceeds fault_cluster.CORE_CAPACITY_IOPS. Nemesis.change_rates also sets it.
+HELPER_RESERVATION_IOPS = 2000
 
 
 def parse_options():
@@ -58,6 +60,9 @@ def parse_options():
                         help="with 3, nodes fail and lose their data in pairs")
     parser.add_argument("--nodes", type=int, default=5, help="at least 4, or 6 with three copies")
     parser.add_argument("--cores-per-node", type=int, default=1)
+    parser.add_argument("--agent-cores", type=int, metavar="COUNT",
+                        help="gives the volumes reservations that book helper cores; COUNT must "
+                             "exceed twice --volumes")
     parser.add_argument("--repair-delay", type=int, default=4, metavar="SECONDS")
     parser.add_argument("--volumes", type=int, default=4)
     parser.add_argument("--volume-size", default="16MiB")
@@ -80,7 +85,8 @@ def start_volumes(cluster, options):
         name = f"volume-{index}"
         cluster.create_volume(name, options.volume_size, tier=TIERS[index % len(TIERS)],
                               stripes=STRIPE_COUNTS[index % len(STRIPE_COUNTS)],
-                              copies=options.copies)
+                              copies=options.copies,
+                              reservation_iops=options.agent_cores and HELPER_RESERVATION_IOPS)
         volumes.append(RecordedVolume(
             name, cluster.list_uris(cluster.attach_volume(name)),
             options.directory / f"{name}.history",
@@ -99,6 +105,8 @@ def run_episodes(nemesis, workloads, options):
     deadline = time.monotonic() + options.seconds
     while time.monotonic() < deadline and not any(result.done() for result in results):
         nemesis.run_episode(DIRECTED_EPISODES.get(options.episode))
+        if options.agent_cores:
+            nemesis.counts["helper_episode_count"] += nemesis.cluster.count_helpers()
     stop_event.set()
     for result in results:
         result.result()
@@ -143,9 +151,9 @@ def print_cluster_state(cluster, volumes):
 def run_faults(options, exit_stack):
     """Returns the counts and the violations."""
     cluster = FaultCluster(options.directory / "cluster", Network() if options.partitions else None)
-    cluster.start(options.store_size, media=options.media, nodes=options.nodes,
-                  cores_per_node=options.cores_per_node, repair_delay=options.repair_delay,
-                  network=options.network)
+    cluster.start(options.store_size, options.agent_cores, media=options.media,
+                  nodes=options.nodes, cores_per_node=options.cores_per_node,
+                  repair_delay=options.repair_delay, network=options.network)
     volumes = start_volumes(cluster, options)
     workloads = [SnapshotWorkload(cluster, volume, options.seed) for volume in volumes]
     groups = GroupWorkload(cluster, options.directory / "groups.history", options.seed,
