@@ -43,3 +43,16 @@ The margin is not enough for a host that withholds CPU time. On a guest whose ho
 At an MTU of 1,500, a request has 7.4 packets at the shards instead of 4. Those runs were on the guest with stolen time. Saturated cores took 29 to 32 µs
 on UDP, against 23 to 25, so the bound there stays at 60,000, which is 0.75 of the other. AF_XDP has no GSO, and was no better than UDP, so it keeps 60,000 too.
 With NIC cores, 28,000 had 0.33 budgets and 34,000 had 72, although the shards were 77% busy: the sending CPU and the clients pay for each frame.
+
+## The check
+
+`bench/fan-in --case booked` with these capacities, once each. The cells are the worst p99 ÷ budget.
+
+| | Steal time, s | 70% reads | 30% | Kill | Node down |
+|---|---|---|---|---|---|
+| Kernel UDP | 0.1 | 0.14 | 0.13 | **7.3** | 0.20 |
+| AF_XDP | 0.1 | 0.15 | 0.16 | 0.49 | 0.20 |
+| With NIC cores | 179 | **28** | **1,317** | **3,406** | **2,902** |
+
+The miss around the kill on UDP was not traced, and that phase has not run at 30% reads with a capacity of 60,000. If it holds there, lower
+`kUdpCapacity` again. The last row says only that the host was overloaded.

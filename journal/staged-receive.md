@@ -71,3 +71,16 @@ one packet instead of up to 16, which saves the failing attempt, gained 0.5%. Pr
 At depth 128 the client's core is the limit. It spends 10 to 12% in OCB, 10% in XTS, 25% in the kernel and 10% in the benchmark's own
 checks. So even a free MAC would only take the worst ratio to the unauthenticated transport from 0.78 to 0.88, and [AEGIS](packet-authentication.md#ocb-replaces-gmac) would gain half of that.
 Debian 12's libsodium 1.0.18 precedes AEGIS, and Keel does not implement ciphers. Nothing was changed.
+
+## Result
+
+`bench/fan-in --case limit` on quiet Zen 3 guests, one run before and one after, on different hosts. All three runs on UDP lost 46 to 437 s of CPU time
+to the host, so its gain is known only from the table above.
+
+| | AF_XDP, before | After | With NIC cores, before | After |
+|---|---|---|---|---|
+| kIOPS a core in budget; the next step's p99 ÷ budget | 50; 57 | 55; 1.11 | None from 60 on | 80; 1.17 |
+| The shards' lowest µs for a lone request | 17.8 | 15.3 | 10.5 | 9.6 |
+
+**What stands in the way.** 55,000 on UDP needs 16.5 µs, and the kernel takes 12 to 13.5 of them. 110,000 with NIC cores needs 8.2 µs, and bare packets
+take 7.2 µs of the sending CPU. Both need fewer packets: 35% of them are epoch checks.
