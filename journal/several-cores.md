@@ -42,6 +42,18 @@ and the one core one run:
 | 1 MiB reads, GB/s | 1.6 | 6.3, 5.9, 6.1 | 10 to 11% | 82 to 100% |
 | 1 MiB writes | 0.89 | 2.9, 3.1, 3.0 | 6 to 8% | 72 to 99% |
 
+Then the home took stripes too. Four runs on another such guest, whose one core was 2 to 19% slower:
+
+| | One core | Six cores | The home was busy | ÷ one core: before; now |
+|---|---|---|---|---|
+| 4 KiB reads, kIOPS | 216 | 812, 842, 799, 965 | 81 to 92% | 3.9; 3.8 |
+| 4 KiB writes | 143 | 520, 527, 555, 631 | 78 to 86% | 3.4; 3.8 |
+| 1 MiB reads, GB/s | 1.56 | 6.0, 6.2, 6.5, 6.2 | 46 to 58% | 3.8; 4.0 |
+| 1 MiB writes | 0.72 | 3.0, 3.3, 3.3, 3.7 | 34 to 51% | 3.4; 4.6 |
+
+The variants did not alternate on one machine, and the ranges overlap, so the gain is likely only for writes. With 1 MiB requests the home stays half idle. It probably has two
+stripes, because the next step needs seven at once to lower the helpers' six. An assignment by each core's measured speed is the next thing to try.
+
 A small volume does pay a little, for the messages and the pipeline's new classes. `bench/request-path --case counts` before and after the change:
 
 | A lone request on the client | Instructions | Cache lines of code | Of data |
@@ -65,7 +77,7 @@ encryption of blocks that are already ciphertext. NVMe/TCP needs its queues' soc
 
 - **The home had no stripes** once there were two helpers. With 1 MiB requests it was 6 to 15% busy. It now takes stripes by the measured utilizations.
 - **The last helper left only below 60%** of a core for both. A loop of depth 1 is near that, so a volume probably kept a helper after a burst: its
-  p50 was 2 and 4 µs higher. The bound is now 80%.
+  p50 was 2 and 4 µs higher. The bound is now 80%, with which the helpers were idle at depth 1, and the p50 within 0.4 µs.
 - **A helper runs between two calls of its home.** A new lease replaces the holders in one call and resubmits the pieces in a later one, so a newer write
   could have passed an older one. `Executor::hold_pieces` prevents it. Without that line, 3,000 seeds still passed, although the simulator polls
   helpers between calls. A directed test now polls the helper after each call in turn.
