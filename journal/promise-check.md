@@ -283,3 +283,36 @@ snapshot 20 times, and must fail, because caches are further copies; a new test 
 test allows 2. A snapshot's first clone now keeps its witness with its family again, and both cases without caches pass under the default.
 
 Not checked: temporary disk errors, which only the simulator injects, a salvage during a backup's creation, and two clusters that write to one prefix.
+
+## One volume on several cores, and 64 TiB
+
+A model that had not written these changes checked them on real processes. No recorded history had covered helpers, because the agents of fault runs had one core.
+`run_faults.py --agent-cores` now books one for each volume. Through NBD, a reservation never books more than one, and large reads beside the recorder rarely gained a second. So
+two runs used a build whose balancer draws zero to three helpers at random, about four times a second.
+
+| Seed | Helpers | Conditions | Faults | Writes; reads | Snapshots | Verdict |
+|---|---|---|---|---|---|---|
+| 1 | Booked | Partial writes to hot blocks | 46 | 146,000; 108,000 | 61 | Kept |
+| 2 | Booked | Three copies | 35 | 128,000; 123,000 | 57 | Kept |
+| 3 | Booked | Partitions, `file` media | 55 | 119,000; 114,000 | 75 | Kept |
+| 4 | Booked | Hot blocks, and reads of 1 MiB from `fio` | 9 | 14,000; 11,000 | 14 | **Violated:** the agent aborted at `SIGTERM` |
+| 4, after the fix | Booked | The same | 64 | 159,000; 119,000 | 91 | Kept |
+| 6, after the fix | Random | Partitions, hot blocks | 36 | 262,000; 190,000 | 43 | Kept |
+| 7, after the fix | Random | Three copies | 29 | 233,000; 221,000 | 40 | Kept |
+
+Seed 5 has no verdict. A paused node died of `SIGHUP` when the shell that had started the run exited, as happens to an orphaned process group.
+
+**The abort** was a use after free. A volume that is destroyed without a detach discarded its pieces in one call to its helpers, and destroyed its holders in a second.
+On one core, no poll lies between the two. A helper does poll, and a reply then reached a freed piece: the agent aborted in 5 of 19 stops under load. The simulator cannot show this,
+because its one thread polls no helper between two calls. The first call now also stops the helper's holders. `test_several_cores.py` stops an agent ten times under load, and had four aborts before the fix.
+
+These directed runs found nothing else:
+
+| Load | Meanwhile |
+|---|---|
+| Two vhost-user-blk volumes with four queues each and up to seven helpers in all, and 7.2 million checked blocks | 84 changes of reservation, cap, tier, size and copies, snapshots, groups, and killed or paused nodes |
+| Four NBD connections whose overlapping requests of 1,000 bytes share blocks, beside verified writes of 1 MiB that gain and lose helpers | 80 such steps, with the real balancer and with the random one |
+| Both interfaces, after the fix | 95 forced detaches, killed clients, and stops or kills of the agent, with up to two nodes paused |
+| Volumes of 64 TiB with 4, 5 and 32 stripes, through NBD's extended headers, with unaligned writes around 2, 4, 8, 16, 32, 48 and 64 TiB | Single trims of up to 64 TiB, exact block status and dirty bitmaps, clones, rebuilds, and incremental backups with their restores. Images, exports and imports of one with 8 stripes |
+
+Not checked: NVMe/TCP and the native library with helpers, a migration of a real guest with helpers, and extended headers with a released client. Debian's libnbd and QEMU are too old for them, so the check had its own client.
