@@ -23,6 +23,9 @@ constexpr int kStallProbeCount = 28;
 constexpr int kSilenceProbeCountMax = 12;  // Further probes of one silence are not excess.
 constexpr int kExcessProbeCountStep = 4;
 constexpr int kExcessProbeCountMax = kStallProbeCount + 9 * kExcessProbeCountStep;
+// A shard's queue can delay prompt replies for hundreds of milliseconds, and the detection of a
+// failure takes several timeouts. See journal/bugs/backlog-slows-failover.md.
+constexpr Duration kLearnedDelayMax = 20ms;
 // Requests that are on average more than this many sharing delays apart seldom share a packet.
 constexpr int kSharingIntervalFactor = 2;
 constexpr Duration kSharingDelayMax = 16 * kLongRoundTrip;
@@ -432,7 +435,10 @@ Duration ClientConnection::get_timeout(Urgency urgency) const {
       round_trip + round_trip / 4 + get_sharing_delay() + kTimeoutMin * (1 << timeout_exponent_);
   const int backoff_count =
       std::max(excess_probe_count_ - kStallProbeCount, 0) / kExcessProbeCountStep;
-  return std::max(timeouts_[get_index(urgency)], apply_backoff(minimum, backoff_count));
+  Duration learned = timeouts_[get_index(urgency)];
+  if (urgency == Urgency::kPrompt && window_.get_base_round_trip() < kLongRoundTrip)
+    learned = std::min(learned, minimum + kLearnedDelayMax);
+  return std::max(learned, apply_backoff(minimum, backoff_count));
 }
 
 // Tracks a quantile: the timeout rises by 1/4 after each false alarm, and falls by 1/1024

@@ -232,5 +232,19 @@ TEST_F(FailureDetectorTest, NoMemberIsLeftWithoutAQuorum) {
   EXPECT_THAT(worst_verdicts[1], testing::AnyOf(Verdict::kUnknown, Verdict::kLate));
 }
 
+using LearnedTimeoutTest = RpcFixture;
+
+TEST_F(LearnedTimeoutTest, QueueInTheServerDoesNotDelayTheDetectionOfItsFailure) {
+  connect();
+  for (int index = 0; index < 100; ++index) {
+    caller.post_calls({.reply_block_count = 1, .service_time = 500ms});
+    ASSERT_TRUE(caller.wait_until_answered(1s));
+  }
+  world.network.set_packet_filter([](simulation::Packet&) { return false; });
+  caller.post_calls(kRead);
+  world.loop.run_for(25ms);
+  EXPECT_TRUE(caller.connection.is_late());
+}
+
 }  // namespace
 }  // namespace keel::rpc
