@@ -69,5 +69,33 @@ machine that lost 0.2 s to its host. No block was wrong, of 5 million.
 |---|---|---|---|---|---|---|
 | `nvme` | 62,144 | 0.70 to 0.72 | 0.31 | 0.37 | 0.37 | 0.40 |
 | `flash` | 16,896 | 0.74 to 0.75 | 0.31 | 0.37 | 0.58 | **2.54** |
+| `flash` with paced checkpoints; phases of 6 s, and 5 s lost to the host | 16,128 | 0.78 | 0.31 | 0.36 | 0.37 | 0.83 |
 
-The miss led to [paced checkpoints](checkpoint-pacing.md). Admission has since raised a core's capacity, so `nvme` sells a fifth more.
+The miss led to [paced checkpoints](checkpoint-pacing.md). Admission has since raised a core's capacity, so `nvme` sells a fifth more; that was not run at this size.
+Admission also sold 5% less of `flash` in its second run, so not all of that gain need be the pacing's.
+
+## Where the time goes at 8 TiB
+
+[aged_breakdown.py](experiments/aged_breakdown.py) ran `bench/main-job --data-gib 16384` once, with phases of 6 s, on a 32-vCPU Zen 3 guest: 8,400 GiB on each of four shards. No block was wrong, of 14 million.
+**The host withheld 286 CPU seconds during its 255 s,** so the tails are upper bounds.
+
+| | Alone, 70% reads | Alone, 30% | Contended, 70% | Contended, 30% |
+|---|---|---|---|---|
+| Map misses for each read | 0.63 | 0.60 | 0.82 | 0.80 |
+| Thousand requests a second; MiB/s | 18; 186 | 18; 185 | 139; 1,110 | 128; 992 |
+| Worst p99 ÷ budget, always a premium pool | **18** | **7.6** | **3.0** | **2.9** |
+| Premium reads, µs: median; p99; longest | 766; 6,849; 72,134 | 848; 5,014; 19,165 | 889; 2,441; 11,547 | 930; 2,146; 11,005 |
+| The generator's own lateness, p99 in µs | 2,671 | 856 | 171 | 202 |
+| One premium volume's mean µs in one second: client queue; network; shard queue; media | 61; 306; 3; 237 | 128; 460; 11; 227 | 58; 358; 44; 303 | 119; 365; 13; 264 |
+| The busiest shard's utilization | 0.34 | 0.51 | 0.98 | 0.99 |
+| A shard's samples, %: kernel; libraries; store; the rest of Keel; the aged device | | | 44; 14; 16; 16; 10 | 43; 17; 18; 15; 8 |
+| Days for a scrub pass at the slowest shard's rate; the interval is 7 | 5.7 | 5.7 | 5.7 | 5.7 |
+
+**The limit.** A read that misses needs 160 µs of media, and the volume saw 230 to 300, with requests of up to four blocks that arrive in bursts. For the throughput, four cores with bare UDP packets
+serve 310,000 lone requests a second, and Keel served 0.41 to 0.45 of that, beside its imports. By arithmetic, that load occupies about a third of the devices' channels.
+
+**The shards were busy, not waiting:** their queues held a premium request for at most 44 µs. A request took about 29 µs of a core, of which the store had 5 and the benchmark's own device 2.5 to 3. The wrong
+split of the data had given 244,000 and 154,000 requests a second, on another host.
+
+**The last ones.** Without aggressors, the generator itself was milliseconds late, so those tails are the host's. Beside them it was not, but a shard or a client that loses its CPU would look the same. Whether
+the 3.0 is Keel's or the host's is open, and needs one run on a quiet host: allow it 260 s. Two earlier attempts ended at their timeouts of 190 and 235 s, without a report.

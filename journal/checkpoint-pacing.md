@@ -27,7 +27,7 @@ The p99 of reads in µs, at 4 TiB with a cold map, in one run each of 30 s:
 | 8,000; 0.5; 256 | 660 | 858 |
 | 4,000; 0.5; 256 | 656 | 857 |
 
-The product has 8,000, 0.5 and 512.
+The product has 8,000, 0.5 and 512. With that, [the cluster](aged-cluster.md#fully-booked-at-8-tib) had 0.83 budgets in place of 2.54.
 
 **A trap.** The first paced runs had 2,244 and 2,976 µs, and one with the same code 923. The benchmark's clock advances by the CPU time, which included faults of huge
 pages of up to 8 ms. A node has those in another thread, so this part now counts at most 200 µs for a step.
