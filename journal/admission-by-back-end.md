@@ -54,5 +54,5 @@ With NIC cores, 28,000 had 0.33 budgets and 34,000 had 72, although the shards w
 | AF_XDP | 0.1 | 0.15 | 0.16 | 0.49 | 0.20 |
 | With NIC cores | 179 | **28** | **1,317** | **3,406** | **2,902** |
 
-The miss around the kill on UDP was not traced, and that phase has not run at 30% reads with a capacity of 60,000. If it holds there, lower
-`kUdpCapacity` again. The last row says only that the host was overloaded.
+The miss around the kill on UDP [did not recur in three further runs](bugs/backlog-slows-failover.md#a-fully-booked-cluster).
+The last row says only that the host was overloaded.

@@ -34,7 +34,7 @@ after the member became late, once any other member has answered. It also showed
 destructors, so every "crash" and power loss since the switch of the transport had told the clients in order. Such a host is now silent.
 
 ## On real nodes
-`bench/failover` up to the pause's end, in phases of 2 and 3 s, on quiet machines. **The final code has not run there.**
+`bench/failover` up to the pause's end, in phases of 2 and 3 s, on quiet machines. The final code has [its own runs](bugs/backlog-slows-failover.md#benchfailover).
 
 | One run each | In flight at the kill, done in 10 ms | Longest: kill; pause | Within a reservation |
 |---|---|---|---|

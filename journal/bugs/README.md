@@ -19,6 +19,7 @@ Each entry is named after the first script or test that showed its bug.
 - [Attached snapshots used space that admission had sold](attached-snapshots-use-unbooked-space.md)
 - [The audit log lost changes, and the restore did not notice](audit-log-rotation-revives-token.md)
 - [The agent forgot a client that had yet to reconnect](awaited-client-is-forgotten.md)
+- [A queue in a shard delayed the detection of its failure by seconds](backlog-slows-failover.md)
 - [Scattered bad map pages stalled a checkpoint for 30 s each](bad-map-pages-stall-checkpoint-serially.md)
 - [After one bad sector, a checkpoint discarded map pages with temporary errors](bad-sector-discards-other-pages.md)
 - [The benchmark reported cap misses that did not happen](bench-reports-false-cap-miss.md)
