@@ -1,74 +1,17 @@
 #include "control_plane/api/control_client.h"
 
-#include <absl/random/random.h>
-#include <absl/synchronization/notification.h>
 #include <fmt/format.h>
 
-#include <future>
-
-#include "control_plane/api/http_client.h"
-#include "control_plane/api/json.h"
+#include "control_plane/api/control_transport.h"
 #include "control_plane/api/protocol.h"
 #include "control_plane/api/request_id.h"
 
 namespace keel::api {
 namespace {
 
-constexpr Duration kBackoffMin = 20ms;
-constexpr Duration kBackoffMax = 1s;
-
 std::pair<std::string, std::string> format_scope(TenantScope scope) {
   return {kAllTenantsParameter, fmt::to_string(scope == TenantScope::kAll)};
 }
-
-// Returns the error that a response other than 200 stands for.
-Error decode_error(const HttpResponse& response) {
-  if (response.status == 0) return {StatusCode::kUnavailable, response.body};
-  try {
-    const auto body = decode_json<ErrorBody>(response.body);
-    for (auto code = StatusCode::kBusy; code <= StatusCode::kInternal; code = get_successor(code))
-      if (to_string(code) == body.code) return {code, body.message};
-  } catch (const Error&) {
-    // A proxy or another service answered.
-  }
-  return {response.is_server_failure() ? StatusCode::kUnavailable : StatusCode::kInternal,
-          fmt::format("{} answered HTTP {}, but not as a Keel controller", response.url,
-                      response.status)};
-}
-
-// A report changes nothing that a later request has changed, and a late one is still of use.
-bool is_command(const HttpRequest& request) {
-  constexpr auto kReportPaths =
-      std::to_array<std::string_view>({kHeartbeatPath, kUsagePath, kReportPath, kDetachPath});
-  return request.method != "GET" && std::ranges::count(kReportPaths, request.path) == 0;
-}
-
-// The attempts of a request.
-class AttemptCounter {
- public:
-  explicit AttemptCounter(const HttpRequest& request)
-      : command_id_(is_command(request) ? generate_request_id() : "") {}
-
-  // Returns the next attempt's HttpRequest::attempt.
-  std::string format_attempt() const {
-    return command_id_.empty() ? "" : fmt::format("{}/{}", command_id_, abandoned_count_ + 1);
-  }
-
-  void record_unavailability(const HttpResponse& response) {
-    if (!command_id_.empty() && response.was_request_sent) ++abandoned_count_;
-  }
-
-  // For an error that has not ended the earlier attempts.
-  Error make_error(StatusCode code, std::string message) const {
-    if (abandoned_count_ > 0)
-      message += "; the outcome is unknown, because an earlier attempt may still take effect";
-    return {code, message};
-  }
-
- private:
-  const std::string command_id_;
-  std::uint32_t abandoned_count_ = 0;
-};
 
 // Limits a forced attach to the attachments that exist now. The attach itself reports any refusal.
 AttachRequest limit_forced_attach(ControlClient& client, AttachRequest request) {
@@ -101,151 +44,19 @@ void validate_labels(std::span<const Label> labels) {
   }
 }
 
+NodeInfo change_node(auto& transport, const char* path, const std::string& name,
+                     std::optional<std::vector<std::uint32_t>> shard_indexes = {}) {
+  validate_name("node name", name);
+  return transport.template post_json<NodeInfo>(path, NodeSelector{name, std::move(shard_indexes)});
+}
+
+TenantInfo change_tenant(auto& transport, const char* path, TenantRequest request) {
+  validate_name("tenant name", request.name);
+  if (!request.request_id) request.request_id = generate_request_id();
+  return transport.template post_json<TenantInfo>(path, request);
+}
+
 }  // namespace
-
-class ControlClient::Transport {
- public:
-  explicit Transport(ControlClientOptions options)
-      : retry_timeout_(options.retry_timeout),
-        tenant_(options.tenant),
-        shared_(new SharedState{options, HttpClient{{std::move(options.controller_urls),
-                                                     std::move(options.token),
-                                                     std::move(options.ca_file),
-                                                     options.attempt_timeout,
-                                                     {{kCallerHeader, std::move(options.caller)}},
-                                                     /*probes_servers=*/true}}}) {}
-  Transport(const Transport& other, std::string tenant)
-      : retry_timeout_(other.retry_timeout_), tenant_(std::move(tenant)), shared_(other.shared_) {}
-
-  const ControlClientOptions& get_options() const { return shared_->options; }
-
-  std::string send_once(const HttpRequest& request) {
-    HttpResponse response = shared_->http.send_request(request);
-    if (response.status != 200) throw decode_error(response);
-    return std::move(response.body);
-  }
-
-  // Returns the body of the first successful response.
-  std::string send_with_retries(HttpRequest request) {
-    request.query = add_tenant(std::move(request.query));
-    AttemptCounter attempts{request};
-    const TimePoint deadline = BootClock::now() + retry_timeout_;
-    for (Duration backoff = kBackoffMin;; backoff = std::min(2 * backoff, kBackoffMax)) {
-      std::vector<std::string> failures;
-      while (failures.size() < shared_->http.get_server_count()) {
-        request.attempt = attempts.format_attempt();
-        HttpResponse response = shared_->http.send_request(request);
-        if (response.status == 200) return std::move(response.body);
-        const Error error = decode_error(response);
-        if (error.get_code() == StatusCode::kBusy) {
-          const Duration delay =
-              decode_json<ErrorBody>(response.body).retry_delay_ms.value_or(0) * 1ms;
-          if (wait_before_retry(delay + backoff, deadline, delay)) continue;
-          throw attempts.make_error(StatusCode::kUnavailable, error.what());
-        }
-        // These can precede the tombstone: the token has been revoked since, or a proxy has
-        // answered.
-        if (response.status == 401 || error.get_code() == StatusCode::kInternal)
-          throw attempts.make_error(error.get_code(), error.what());
-        if (error.get_code() != StatusCode::kUnavailable) throw Error(error);
-        attempts.record_unavailability(response);
-        failures.push_back(fmt::format("{}: {}", response.url, error.what()));
-      }
-      if (!wait_before_retry(backoff, deadline)) {
-        throw attempts.make_error(
-            StatusCode::kUnavailable,
-            fmt::format("no controller is available ({}); check that a controller and "
-                        "etcd are running",
-                        fmt::join(failures, "; ")));
-      }
-    }
-  }
-
-  template <typename Result>
-  Result get_json(const char* path, std::multimap<std::string, std::string> query = {}) {
-    return decode_json<Result>(send_with_retries({"GET", path, "", std::move(query)}));
-  }
-
-  template <typename Page>
-  decltype(Page::volumes) get_all_pages(const char* path, TenantScope scope,
-                                        const std::optional<std::string>& node_name = {}) {
-    decltype(Page::volumes) volumes;
-    for (std::optional<std::string> start_after = ""; start_after;) {
-      auto page = get_json<Page>(
-          path, add_node({{"start_after", *start_after}, format_scope(scope)}, node_name));
-      std::ranges::move(page.volumes, std::back_inserter(volumes));
-      start_after = std::move(page.next_start_after);
-    }
-    return volumes;
-  }
-
-  // Returns at least one result. If no controller has one, the usual retries yield it or the error.
-  template <typename Result>
-  std::vector<Result> get_json_from_all(const char* path,
-                                        const std::multimap<std::string, std::string>& query) {
-    std::vector<std::future<HttpResponse>> calls;
-    for (std::size_t index = 0; index < shared_->http.get_server_count(); ++index) {
-      calls.push_back(std::async(std::launch::async, [&, index] {
-        return shared_->http.send_request({"GET", path, "", add_tenant(query)}, index);
-      }));
-    }
-    std::vector<Result> results;
-    for (std::future<HttpResponse>& call : calls) {
-      const HttpResponse response = call.get();
-      if (response.status == 200) results.push_back(decode_json<Result>(response.body));
-    }
-    if (results.empty()) results.push_back(get_json<Result>(path, query));
-    return results;
-  }
-
-  template <typename Result, typename Body>
-  Result post_json(const char* path, const Body& body) {
-    return decode_json<Result>(send_with_retries({"POST", path, encode_json(body)}));
-  }
-
-  NodeInfo change_node(const char* path, const std::string& name,
-                       std::optional<std::vector<std::uint32_t>> shard_indexes = {}) {
-    validate_name("node name", name);
-    return post_json<NodeInfo>(path, NodeSelector{name, std::move(shard_indexes)});
-  }
-
-  TenantInfo change_tenant(const char* path, TenantRequest request) {
-    validate_name("tenant name", request.name);
-    if (!request.request_id) request.request_id = generate_request_id();
-    return post_json<TenantInfo>(path, request);
-  }
-
-  void cancel_calls() {
-    std::call_once(shared_->cancel_once, [&] { shared_->cancellation.Notify(); });
-    shared_->http.cancel_requests();
-  }
-
- private:
-  struct SharedState {
-    const ControlClientOptions options;
-    HttpClient http;
-    std::once_flag cancel_once;
-    absl::Notification cancellation;
-  };
-
-  std::multimap<std::string, std::string> add_tenant(
-      std::multimap<std::string, std::string> query) const {
-    if (!tenant_.empty()) query.emplace(kTenantParameter, tenant_);
-    return query;
-  }
-
-  // Returns false if the call must fail instead.
-  bool wait_before_retry(Duration backoff, TimePoint deadline, Duration delay_min = {}) {
-    const Duration delay{
-        absl::Uniform<Duration::rep>(absl::BitGen{}, delay_min.count(), backoff.count())};
-    return BootClock::now() + delay < deadline &&
-           !shared_->cancellation.WaitForNotificationWithTimeout(absl::FromChrono(delay));
-  }
-
-  const Duration retry_timeout_;
-  const std::string tenant_;
-  const std::shared_ptr<SharedState> shared_;
-};
 
 ControlClientOptions make_client_options(const config::ClientConfig& config) {
   return {.controller_urls = config.controller_urls,
@@ -286,11 +97,11 @@ void ControlClient::revoke_token(const security::Sha256& sha256) {
 }
 
 TenantInfo ControlClient::create_tenant(TenantRequest request) {
-  return transport_->change_tenant(kTenantsPath, std::move(request));
+  return change_tenant(*transport_, kTenantsPath, std::move(request));
 }
 
 TenantInfo ControlClient::update_tenant(TenantRequest request) {
-  return transport_->change_tenant(kTenantUpdatePath, std::move(request));
+  return change_tenant(*transport_, kTenantUpdatePath, std::move(request));
 }
 
 TenantInfo ControlClient::get_tenant() { return transport_->get_json<TenantInfo>(kTenantPath); }
@@ -365,11 +176,12 @@ VolumePage ControlClient::list_volume_page(const std::string& start_after,
 
 std::vector<VolumeInfo> ControlClient::list_volumes(TenantScope scope,
                                                     const std::optional<std::string>& node_name) {
-  return transport_->get_all_pages<VolumePage>(kVolumesPath, scope, node_name);
+  return transport_->get_all_pages<VolumePage>(kVolumesPath,
+                                               add_node({format_scope(scope)}, node_name));
 }
 
 std::vector<MeteredVolume> ControlClient::list_metered_volumes(TenantScope scope) {
-  return transport_->get_all_pages<MeteredVolumePage>(kMeteredVolumesPath, scope);
+  return transport_->get_all_pages<MeteredVolumePage>(kMeteredVolumesPath, {format_scope(scope)});
 }
 
 std::vector<MeteredTenant> ControlClient::list_metered_tenants(TenantScope scope) {
@@ -599,29 +411,29 @@ std::vector<NodeInfo> ControlClient::list_nodes() {
 }
 
 NodeInfo ControlClient::drain_node(const std::string& name) {
-  return transport_->change_node(kDrainPath, name);
+  return change_node(*transport_, kDrainPath, name);
 }
 
 NodeInfo ControlClient::start_maintenance(const std::string& name) {
-  return transport_->change_node(kMaintainPath, name);
+  return change_node(*transport_, kMaintainPath, name);
 }
 
 NodeInfo ControlClient::activate_node(const std::string& name) {
-  return transport_->change_node(kActivatePath, name);
+  return change_node(*transport_, kActivatePath, name);
 }
 
 NodeInfo ControlClient::drain_shards(const std::string& name,
                                      std::vector<std::uint32_t> shard_indexes) {
-  return transport_->change_node(kDrainPath, name, std::move(shard_indexes));
+  return change_node(*transport_, kDrainPath, name, std::move(shard_indexes));
 }
 
 NodeInfo ControlClient::activate_shards(const std::string& name,
                                         std::vector<std::uint32_t> shard_indexes) {
-  return transport_->change_node(kActivatePath, name, std::move(shard_indexes));
+  return change_node(*transport_, kActivatePath, name, std::move(shard_indexes));
 }
 
 NodeInfo ControlClient::remove_node(const std::string& name) {
-  return transport_->change_node(kRemovePath, name);
+  return change_node(*transport_, kRemovePath, name);
 }
 
 void ControlClient::finish_restore(bool omits_offline_shards, bool allows_incomplete_logs) {
