@@ -281,6 +281,26 @@ TEST_F(WaitingForkTest, ImportWaitsForAMergeInSteps) {
   scenario_.expect_no_leak();
 }
 
+TEST(StoreJournalTest, ImportIncludesTheBacklogOfItsSource) {
+  for (const unsigned write_count : {50, 200, 800}) {
+    SCOPED_TRACE("write_count=" + std::to_string(write_count));
+    JournalScenario scenario;
+    StoreDriver& driver = scenario.driver;
+    scenario.write_random_blocks(1, write_count);
+    const Sequence origin = scenario.add_snapshot(1);
+    Tracked<ImportOperation> import;
+    import.member_id = driver.create_member(2).get_record().member_id;
+    import.sources.push_back({MemberId{1}, origin, origin});
+    driver.get_store().import_blocks(import);
+    driver.run_until([&] { return import.is_complete; });
+    scenario.layers[{2, kLiveLayer}] = scenario.layers[{1, origin}];
+    scenario.expect_layers();
+    scenario.crash();
+    scenario.expect_layers();
+    scenario.expect_no_leak();
+  }
+}
+
 TEST_F(WaitingForkTest, BurstOfSnapshotsIsMergedInSteps) {
   for (int count = 0; count < 12; ++count) {
     scenario_.write_random_blocks(1, 1);
