@@ -57,6 +57,7 @@ of its time; the [manual](../README.md#documentation) describes the present.
 - [The packet port, and AF_XDP](af-xdp.md)
 - [One transport, and the switch to it](one-transport.md)
 - [Why the tail exploded at half of the peak rate](saturated-shards.md)
+- [Hundreds of backlogged clients](backlogged-clients.md)
 - [One delay-based window](congestion-window.md)
 - [Flow control and failure handling over it, and slow machines](flow-control.md)
 - [Bulk transfers and shared packets over it](bulk-transfers.md)

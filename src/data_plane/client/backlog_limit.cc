@@ -69,10 +69,13 @@ bool BacklogLimit::is_exceeded(const Backlog& backlog, bool is_conforming, TimeP
          std::min(get_queue_time(backlog.oldest_age), now - completion_time_) > kLatencyTarget;
 }
 
-// A program that has been stalled submits the requests of that time together.
+// A program that has been stalled submits the requests of that time together. Shards that have a
+// standing queue cannot make up for that time.
 void BacklogLimit::record_acceptance(std::uint32_t block_count, TimePoint now) {
   accepted_block_count_ += block_count;
-  accepted_tag_.charge(block_count, now - StallAllowance::kStallTimeMax);
+  const Duration credit =
+      now < standing_queue_end_ ? kReservedLatencyMax : StallAllowance::kStallTimeMax;
+  accepted_tag_.charge(block_count, now - credit);
   accepted_tag_.cancel_debt_after(now + kLatencyTarget + accepted_tag_.get_duration(block_count));
 }
 
@@ -136,7 +139,9 @@ void BacklogLimit::detect_standing_queue(const Completion& completion, std::uint
   const RequestTimes& times = completion.times;
   const TimePoint start_time = completion.arrival_time + times.own_cap;
   const Duration gap = now - std::max(completion_time_, start_time);
-  stalls_.record_stall(gap - std::min(times.media, kLatencyTarget), now);
+  // A scheduler's turns and the wait for credit also leave gaps.
+  const Duration stall_time = std::min(gap, times.network + times.media + times.failover);
+  stalls_.record_stall(stall_time - std::min(times.media, kLatencyTarget), now);
   path_time_ = std::max(path_time_, std::min(gap, times.network));
   const Duration core_allowance = core_stalls_.get_duration(now);
   const Duration allowance = std::max(stalls_.get_duration(now), core_allowance);

@@ -29,7 +29,7 @@ Path Client::get_udp_path(const Endpoint& server) {
   return {port, server};
 }
 
-void Client::on_packets(std::span<const IncomingPacket> packets) {
+bool Client::on_packets(std::span<const IncomingPacket> packets) {
   for (const auto& [header, bytes, source] : packets) {
     if (auto* const connection = find_connection(header.connection_id)) {
       static_cast<ClientConnection*>(connection)->handle_packet(header, bytes, source);
@@ -37,6 +37,7 @@ void Client::on_packets(std::span<const IncomingPacket> packets) {
       ++statistics_.unknown_connection_packet_count;
     }
   }
+  return false;
 }
 
 }  // namespace keel::rpc

@@ -28,7 +28,7 @@ class Client final : public Multiplexer {
 
   // The port is null if none can be opened.
   Path get_udp_path(const Endpoint& server);
-  void on_packets(std::span<const IncomingPacket> packets) override;
+  bool on_packets(std::span<const IncomingPacket> packets) override;
 
   io::Network& network_;
   const std::uint32_t initial_window_bytes_;

@@ -61,9 +61,11 @@ MessageId ClientConnection::send_request(HeadParts head, const Buffer& data,
                                          const SendOptions& options) {
   KEEL_ASSERT(is_established_);
   const std::size_t index = get_index(options.urgency);
+  const bool may_wait =
+      options.urgency == Urgency::kBulk || unanswered_counts_[0] + unanswered_counts_[1] > 0;
   ++unanswered_counts_[index];
   backoff_counts_[index] = 0;
-  const Duration slack = std::max(options.get_slack(), choose_sharing_delay());
+  const Duration slack = std::max(may_wait ? options.slack : Duration{}, choose_sharing_delay());
   if (timeout_count_ == 0)
     set_deadline(std::min(deadline_, get_time() + slack + get_timeout(options.urgency)));
   return send_message(head, data, options, slack);
@@ -438,6 +440,8 @@ Duration ClientConnection::get_timeout(Urgency urgency) const {
   Duration learned = timeouts_[get_index(urgency)];
   if (urgency == Urgency::kPrompt && window_.get_base_round_trip() < kLongRoundTrip)
     learned = std::min(learned, minimum + kLearnedDelayMax);
+  // It learns nothing while a prompt request is unanswered.
+  if (urgency == Urgency::kBulk) learned = std::max(learned, get_timeout(Urgency::kPrompt));
   return std::max(learned, apply_backoff(minimum, backoff_count));
 }
 
@@ -459,6 +463,8 @@ void ClientConnection::learn_timeout(bool has_loss) {
     if (backoff_counts_[index] == 0 && timeout_count_ == 1 && recent_loss_count_ == 0)
       timeouts_[index] = std::min(get_timeout(urgency) * 5 / 4, kSweepInterval);
     increment_backoff(backoff_counts_[index]);
+    // The answer has found the bulk requests in the server too.
+    if (is_prompt) increment_backoff(backoff_counts_[get_index(Urgency::kBulk)]);
   }
 }
 

@@ -14,9 +14,9 @@ inline constexpr std::size_t kHeadBytesMax = 24 << 10;
 
 enum class Urgency : std::uint8_t {
   kBulk,  // It waits for the congestion window and the server's credit.
-  // It leaves at once, except as kFlagLongPath allows. The caller limits the rate of such messages,
-  // for example to a volume's reservation, which may thus always have its rate times the round trip
-  // in flight.
+  // It leaves at once, except as its slack or kFlagLongPath allows. The caller limits the rate of
+  // such messages, for example to a volume's reservation, which may thus always have its rate times
+  // the round trip in flight.
   kPrompt,
 };
 
@@ -43,10 +43,9 @@ struct SendOptions {
   // The peer receives the message only after this one. Other messages may overtake each other. A
   // prompt message takes its bulk predecessors past the window.
   MessageId predecessor{};
-  // How long a bulk message may wait for others to share its packets.
+  // How long the message may wait for others to share its packets. A prompt one waits only while
+  // another request of its connection is unanswered.
   Duration slack{};
-
-  Duration get_slack() const { return urgency == Urgency::kBulk ? slack : Duration{}; }
 };
 
 // A received message. It is valid until its handler returns.

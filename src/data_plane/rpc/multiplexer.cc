@@ -15,6 +15,8 @@ constexpr std::size_t kPromptStepBytes = 32 << 10;
 // The kernel's time for a send, apart from that for its bytes.
 constexpr Duration kSendCost = 4us;
 constexpr std::size_t kSweepStepConnectionCount = 64;
+// A receive step takes in more requests than a shard starts in an iteration, but ends in a flood.
+constexpr int kStepBatchCountMax = 4;
 
 // The estimated CPU time of a packet in the kernel and here, for the CoreScheduler.
 Duration get_packet_cost(std::size_t packet_count, std::size_t byte_count) {
@@ -123,11 +125,20 @@ void Multiplexer::flush_ports() {
 Duration Multiplexer::receive_packets(Port& port) {
   scheduler_.end_poll();
   port.receive_time = get_time();
-  const std::span packets = port.port->receive_packets();
-  batch_packet_count_ = packets.size();
   if (port.port.get() == &stream_port_)
     get_timers().schedule(sweep_timer_, get_time() + kSweepInterval);
+  is_in_job_ = true;
+  Duration cost{};
+  for (int batch_count = 0; batch_count < kStepBatchCountMax; ++batch_count) {
+    cost += read_batch(port);
+    if (!on_packets(incoming_packets_)) break;
+  }
+  return cost + send_prompt_output();
+}
 
+Duration Multiplexer::read_batch(Port& port) {
+  const std::span packets = port.port->receive_packets();
+  batch_packet_count_ = packets.size();
   incoming_packets_.clear();
   std::size_t byte_count = 0;
   std::size_t previous_index = kConnectionCountMax;
@@ -148,11 +159,8 @@ Duration Multiplexer::receive_packets(Port& port) {
       PacketKey::prefetch_state(key_addresses_[index]);
     }
   }
-
-  is_in_job_ = true;
-  on_packets(incoming_packets_);
   statistics_.received_packet_count += packets.size();
-  return get_packet_cost(packets.size(), byte_count) + send_prompt_output();
+  return get_packet_cost(packets.size(), byte_count);
 }
 
 void Multiplexer::schedule_output(Connection& connection, OutputClass output_class) {

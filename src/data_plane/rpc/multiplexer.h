@@ -79,7 +79,8 @@ class Multiplexer {
   void schedule_flush();
   void flush_ports();
 
-  virtual void on_packets(std::span<const IncomingPacket> packets) = 0;
+  // Returns whether the port's next batch is more urgent than the core's other work.
+  virtual bool on_packets(std::span<const IncomingPacket> packets) = 0;
 
   qos::CoreScheduler& scheduler_;
   Statistics statistics_;
@@ -102,6 +103,8 @@ class Multiplexer {
   using OutputList = IntrusiveList<Connection, OutputTag>;
 
   Duration receive_packets(Port& port);
+  // Fills incoming_packets_, and returns the estimated cost of the batch.
+  Duration read_batch(Port& port);
   OutputList& get_output_list(OutputClass output_class) {
     return output_lists_[static_cast<std::size_t>(output_class)];
   }

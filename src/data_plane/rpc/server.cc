@@ -14,6 +14,12 @@ constexpr Duration kTimestampHoldTimeMax = kSweepInterval / 10;
 constexpr std::size_t kBusyBatchPacketCount = io::PacketPort::kBatchPacketCount / 2;
 // Fewer active connections than this have the minimum timeout.
 constexpr std::uint32_t kActiveConnectionCountStep = 64;
+// The windows keep the queue of fewer clients short, and their packets are full.
+constexpr int kBusyBatchClientCount = 6;
+// Half of the tightest p99 budget.
+constexpr Duration kStandingQueueTime = 500us;
+// Covers the intervals between the queues of a saturated core that empties its port each time.
+constexpr Duration kSaturationTimeout = kSweepInterval / 16;
 
 }  // namespace
 
@@ -34,14 +40,20 @@ ServerConnection::~ServerConnection() {
 MessageId ServerConnection::send_reply(HeadParts head, const Buffer& data,
                                        const SendOptions& options) {
   if (is_closed_) return {};
-  Duration slack = options.get_slack();
-  // The replies to requests that shared a packet mostly follow each other closely.
-  if (options.urgency == Urgency::kPrompt && --unanswered_prompt_count_ > 0 && path_flags_ != 0)
-    slack = kLongRoundTrip / ((path_flags_ & kFlagLongQueue) != 0 ? 1 : kSharingDelayDivisor);
+  Duration slack = options.slack;
+  if (options.urgency == Urgency::kPrompt && --unanswered_prompt_count_ == 0) {
+    slack = {};
+  } else if (options.urgency == Urgency::kPrompt && path_flags_ != 0) {
+    // The replies to requests that shared a packet mostly follow each other closely.
+    slack = std::max(
+        slack, kLongRoundTrip / ((path_flags_ & kFlagLongQueue) != 0 ? 1 : kSharingDelayDivisor));
+  }
   const MessageId id = send_message(head, data, options, slack);
   update_held_bytes();
   return id;
 }
+
+bool ServerConnection::is_server_saturated() const { return get_time() < server_.saturation_end_; }
 
 void ServerConnection::close() {
   if (std::exchange(is_closed_, true)) return;
@@ -210,11 +222,26 @@ int Server::get_timeout_exponent() const {
                        kTimeoutExponentMax);
 }
 
+// A port serves in FIFO order, and its queue looks like one in the network. So the server moves a
+// standing one to the shard's scheduler, where reservations and tiers decide. See
+// journal/backlogged-clients.md.
+bool Server::detect_standing_queue(std::span<const IncomingPacket> batch) {
+  int client_count = batch.empty() ? 0 : 1;
+  for (std::size_t index = 1; index < batch.size(); ++index)
+    client_count +=
+        batch[index].header.connection_id != batch[index - 1].header.connection_id ? 1 : 0;
+  queue_start_ = client_count < kBusyBatchClientCount ? kNever : std::min(queue_start_, get_time());
+  if (queue_start_ > get_time() - kStandingQueueTime) return false;
+  saturation_end_ = get_time() + kSaturationTimeout;
+  return true;
+}
+
 // A request follows pointers from its connection to its handler and on to that one's state, and
 // each is a cache miss. So every stage handles a group of packets before the next stage starts, and
 // their misses overlap. Consecutive packets of one connection have no such misses, and are
 // decrypted only just before their data is copied. See journal/staged-receive.md.
-void Server::on_packets(std::span<const IncomingPacket> packets) {
+bool Server::on_packets(std::span<const IncomingPacket> packets) {
+  const bool has_standing_queue = detect_standing_queue(packets);
   while (!packets.empty()) {
     // Only a timer destroys a connection, and its key never changes.
     boost::container::static_vector<OpenedPacket, io::PacketPort::kBatchPacketCount> group;
@@ -236,6 +263,7 @@ void Server::on_packets(std::span<const IncomingPacket> packets) {
     }
     for (const OpenedPacket& opened : group) handle_packet(opened);
   }
+  return has_standing_queue;
 }
 
 void Server::handle_packet(const OpenedPacket& opened) {

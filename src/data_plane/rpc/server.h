@@ -40,6 +40,8 @@ class ServerConnection final : public Connection {
 
   // `data` must not change afterwards.
   MessageId send_reply(HeadParts head, const Buffer& data, const SendOptions& options);
+  // Whether the packets of many clients have recently arrived faster than the core has read them.
+  bool is_server_saturated() const;
   // The client has proved a credential for get_binding(). Until then, the connection expires early
   // and is the first to be evicted.
   void mark_authenticated() { is_authenticated_ = true; }
@@ -131,7 +133,9 @@ class Server final : public Multiplexer {
     std::optional<std::uint64_t> number;     // See Connection::open_packet.
   };
 
-  void on_packets(std::span<const IncomingPacket> packets) override;
+  bool on_packets(std::span<const IncomingPacket> packets) override;
+  // Returns whether the port has a standing queue of packets from many clients.
+  bool detect_standing_queue(std::span<const IncomingPacket> batch);
   void handle_packet(const OpenedPacket& opened);
   void record_activity(ServerConnection& connection);
   int get_timeout_exponent() const;
@@ -148,6 +152,8 @@ class Server final : public Multiplexer {
   const HandlerFactory create_handler_;
   std::uint16_t status_ = 0;
   std::uint64_t held_bytes_ = 0;
+  TimePoint queue_start_ = kNever;  // Since then, each batch has had packets of many clients.
+  TimePoint saturation_end_ = kImmediately;
   TimePoint period_start_ = kImmediately;
   std::uint32_t period_number_ = 0;
   std::uint32_t period_connection_count_ = 0;  // Those that have sent a request in this period.

@@ -111,6 +111,7 @@ void Request::record_phase() {
 
 void Request::start_work() {
   dispatch_time_ = get_context().timers.get_time();
+  session_->queue_time = dispatch_time_ - enqueue_time_;
   record_phase();
   leave_queue();
   if (header_.type == MessageType::kRead || header_.type == MessageType::kAppend) {

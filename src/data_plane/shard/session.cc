@@ -12,6 +12,15 @@ wire::Flags get_trim_flags(const store::StoreUsage& usage, const HostedMember& m
   return usage.trim_block_count <= kept_block_count ? wire::kFlagNoSmallTrims : 0;
 }
 
+// Lone packets cost a saturated core more than their requests. A channel whose requests wait there
+// anyway therefore waits as long for shared packets, unless it may still keep the tightest budget.
+// See journal/backlogged-clients.md.
+Duration get_saturation_slack(const Session& session) {
+  const bool is_queued =
+      session.queue_time > rpc::kLongRoundTrip && session.connection->is_server_saturated();
+  return is_queued ? std::min(session.queue_time, transport::kSlackMax) : Duration{};
+}
+
 }  // namespace
 
 void Session::record_arrival(wire::FrameHeader& header) const {
@@ -67,12 +76,15 @@ void Session::send_reply(wire::FrameHeader header, wire::Result result,
       header.flags |= wire::kFlagCorruptBlocks;
   }
   if (result == wire::Result::kBusy) ++context.statistics.busy_count;
+  const Duration bulk_slack = header.is_prompt != 0 ? Duration{} : header.slack_us * 1us;
+  const Duration saturation_slack = get_saturation_slack(*this);
+  header.slack_us = saturation_slack / 1us;
   const bool has_order = transport::is_ordered(header.type);
   const rpc::MessageId id =
       connection->send_reply(transport::make_head(header, body), data,
                              {header.is_prompt != 0 ? rpc::Urgency::kPrompt : rpc::Urgency::kBulk,
                               has_order ? last_ordered_reply : rpc::MessageId{},
-                              std::min<Duration>(header.slack_us * 1us, transport::kSlackMax)});
+                              std::clamp(bulk_slack, saturation_slack, transport::kSlackMax)});
   if (has_order) last_ordered_reply = id;
 }
 

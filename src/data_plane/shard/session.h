@@ -42,6 +42,7 @@ struct Session : boost::intrusive_ref_counter<Session, boost::thread_unsafe_coun
   rpc::ServerConnection* connection;
   bool is_closed = false;
   rpc::MessageId last_ordered_reply;
+  Duration queue_time{};  // That of the last request that has left the scheduler.
   // These are set once the capability is verified.
   std::shared_ptr<HostedMember> member;
   wire::Capability capability;

@@ -76,6 +76,7 @@ bool Channel::handle_reply(const wire::Frame& frame) {
   const wire::FrameHeader& header = frame.header;
   if (header.credit > used_credit_) return false;
   used_credit_ -= header.credit;
+  saturation_slack_us_ = header.slack_us;
   credit_window_ = std::clamp<std::uint32_t>(header.credit_window, wire::kCreditWindowMin,
                                              wire::kCreditWindowMax);
 
@@ -182,11 +183,14 @@ void Channel::transmit(wire::FrameHeader header, std::initializer_list<Bytes> bo
   if (header.priority != qos::Priority::kBulk) pool_.get_scheduler().request_short_steps();
   const bool has_order = is_ordered(header.type);
   const rpc::Urgency urgency = get_urgency(header);
+  const Duration slack =
+      std::max<std::uint16_t>(urgency == rpc::Urgency::kBulk ? header.slack_us : 0,
+                              saturation_slack_us_) *
+      1us;
   const rpc::MessageId message_id = connection_->rpc.send_request(
       make_head(header, body), data,
       {urgency, has_order ? last_ordered_request_ : last_open_request_,
-       urgency == rpc::Urgency::kBulk ? std::min<Duration>(header.slack_us * 1us, kSlackMax)
-                                      : 0us});
+       std::min(slack, kSlackMax)});
   if (has_order) last_ordered_request_ = message_id;
   // The start of this silence was not reported to a channel without requests.
   if (connection_->rpc.is_late() && verdict_ == rpc::Verdict::kGood && is_open_)
@@ -201,6 +205,7 @@ void Channel::reset() {
     connection_->unregister_channel(std::exchange(id_, 0));
   }
   used_credit_ = 0;
+  saturation_slack_us_ = 0;
   last_ordered_request_ = last_open_request_ = {};
   is_open_ = false;
 }

@@ -112,6 +112,7 @@ class Channel : public ListNode<Channel> {
   std::uint32_t id_ = 0;  // Zero until kOpen is sent. It changes with each reset.
   std::uint32_t used_credit_ = 0;
   std::uint32_t credit_window_ = wire::kCreditWindowMin;
+  std::uint16_t saturation_slack_us_ = 0;  // From the last reply.
   bool is_open_ = false;
   bool is_refused_ = false;
   rpc::Verdict verdict_ = rpc::Verdict::kGood;

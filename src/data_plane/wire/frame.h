@@ -141,8 +141,9 @@ struct FrameHeader {
     qos::Priority priority = qos::Priority::kBulk;  // Requests.
     std::uint16_t credit_window;                    // Replies.
   };
-  // How long a bulk frame may wait for others to share its packet. A reply repeats it.
+  // How long a bulk request, and its reply, may wait for others to share a packet.
   // In a conforming request: what the volume's last small one spent outside the shard's media.
+  // In a reply: how long the channel's next requests of any urgency may wait, on a saturated shard.
   std::uint16_t slack_us = 0;
 };
 static_assert(Packed<FrameHeader> && sizeof(FrameHeader) == 64);

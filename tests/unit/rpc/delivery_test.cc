@@ -71,6 +71,26 @@ TEST_F(DeliveryTest, BulkRequestsWaitForTheirSlackUnlessAPromptOneLeaves) {
   ASSERT_TRUE(caller.wait_until_answered(200us));
 }
 
+TEST_F(DeliveryTest, PromptRequestWaitsForItsSlackOnlyBehindAnUnansweredOne) {
+  connect();
+  caller.post_calls({.slack = 2ms});
+  ASSERT_TRUE(caller.wait_until_answered(200us));
+
+  caller.post_calls({.service_time = 100us});
+  world.loop.run_for(50us);
+  const auto& packets = record_packets();
+  for (int index = 0; index < 3; ++index) {
+    caller.post_calls({.slack = 2ms});
+    world.loop.run_for(10us);
+  }
+  world.loop.run_for(1500us);
+  EXPECT_EQ(caller.get_unanswered_count(), 3);
+  ASSERT_TRUE(caller.wait_until_answered(700us));
+  EXPECT_LE(
+      std::ranges::count_if(packets, [](const Packet& packet) { return packet.bytes.size() > 64; }),
+      3);
+}
+
 TEST_F(DeliveryTest, FullBurstLeavesAtOnceAndItsRestWaitsForTheSlack) {
   connect();
   const auto& packets = record_packets();

@@ -148,6 +148,16 @@ TEST_F(ProbeStormTest, ShortStallOfAServerWith300ClientsLeavesNoLongerQueue) {
   EXPECT_LE(to_microseconds(get_p99(latencies)), 3000);
 }
 
+TEST_F(ProbeStormTest, PromptAndBulkRequestsThatWaitInAServerAddFewProbes) {
+  add_groups(1);
+  const std::uint64_t initial_probe_count = get_probe_count();
+  Caller& caller = groups[0].callers[0];
+  for (const Urgency urgency : {Urgency::kPrompt, Urgency::kBulk})
+    caller.post_calls({.urgency = urgency, .service_time = 500ms});
+  ASSERT_TRUE(caller.wait_until_answered());
+  EXPECT_LT(get_probe_count() - initial_probe_count, 40);
+}
+
 TEST_F(ProbeStormTest, OnlyActiveConnectionsLengthenTheTimeout) {
   add_groups(300);
   start_requests(30, /*mean_interval=*/8ms, /*duration=*/100ms);
