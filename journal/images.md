@@ -85,6 +85,12 @@ The second run had the final placement, and a load average of up to 95.
 `qemu-img convert` against the agent's export does all of it. Keel reads three fields of a qcow2 header itself, because some releases of QEMU open
 a data file even for `qemu-img info`. It never lets QEMU guess the format: a VMDK descriptor is text that names any file.
 
+## Caches and quotas
+
+A tenant with a quota of one volume could clone an image with each stripe count in turn, and leave 31 caches for an hour. Charging caches to a tenant was rejected,
+because later clones of any tenant use them. Evicting every unused cache for each new one was too: a cache is unused between its completion and the retry of the
+clone that waits for it, so two clones could delete each other's for ever. An origin now keeps four, and the oldest is replaced.
+
 ## What remains
 
 - A clone's `--host` only chooses the stores of a cache that it causes, so clones do not stay on their host's stores.

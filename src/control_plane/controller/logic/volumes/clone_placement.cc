@@ -21,6 +21,8 @@ constexpr std::uint64_t kSpreadBytesMax = std::uint64_t{64} << 30;
 constexpr std::uint64_t kAwaitedBytesMax = std::uint64_t{4} << 30;
 // Bounds the space that waiting clones can book without counting against a quota.
 constexpr std::size_t kUnfilledVolumeCountMax = 32;
+// An origin gets a cache for a further stripe count only while fewer of its caches have no clone.
+constexpr std::size_t kUnusedCacheCountMax = 4;
 
 std::vector<const StoreEntry*> list_replica_stores(const ClusterState& state,
                                                    const VolumeRecord& volume) {
@@ -193,6 +195,27 @@ class ClonePlacement {
     return caches;
   }
 
+  // Caches count against no quota, so a tenant must not leave one for each stripe count. Deletes
+  // the oldest, for which a clone is the least likely to be waiting.
+  Transaction plan_cache_eviction() const {
+    const ClusterState& state = context_.state;
+    std::size_t unused_count = 0;
+    const SnapshotRecord* oldest = nullptr;
+    for (const VolumeRecord* cache : list_caches(state, draft_.origin)) {
+      if (cache->stripes.size() == draft_.volume.stripes.size() ||
+          !state.get_clone_ids(cache->volume_id).empty())
+        continue;
+      ++unused_count;
+      const SnapshotRecord* snapshot = find_image_snapshot(state, *cache);
+      if (snapshot != nullptr &&
+          (oldest == nullptr || snapshot->creation_time_ms < oldest->creation_time_ms))
+        oldest = snapshot;
+    }
+    if (unused_count < kUnusedCacheCountMax) return {};
+    if (oldest == nullptr) refuse_as_busy();
+    return plan_cache_deletion(state, *state.find_volume(oldest->volume_id));
+  }
+
   // `refusal` is that of the best source, if there is one.
   CreationPlan plan_without_free_source(const std::optional<Error>& refusal) const {
     if (failure_) {
@@ -204,6 +227,8 @@ class ClonePlacement {
     if (!planned_.empty() || !pending_caches_.empty() ||
         list_unfilled_volumes(context_.state).size() >= kUnfilledVolumeCountMax)
       refuse_as_busy();
+    if (Transaction writes = plan_cache_eviction(); !writes.empty())
+      return {.cache_writes = std::move(writes)};
     try {
       Placer placer(context_);
       return {.cache_writes = {context_.state.make_write(place_cache(placer))}};
