@@ -93,14 +93,21 @@ def deployment(tmp_path, start_process):
 
 
 @pytest.fixture
-def run_on_second_host(cluster, exit_stack, start_process):
+def second_agent_settings():
+    """Further lines of the second host's agent.toml. A test module may override this fixture."""
+    return ""
+
+
+@pytest.fixture
+def run_on_second_host(cluster, exit_stack, start_process, second_agent_settings):
     """A function that runs `keel` with an agent of its own, as on another compute host."""
     # A short path, for the Unix sockets.
     directory = Path(exit_stack.enter_context(tempfile.TemporaryDirectory(dir="/tmp")))
     client_config = tomllib.loads(cluster.config_path.read_text())
     access = "".join(f"{key} = {json.dumps(client_config[key])}\n"
                      for key in ("controllers", "ca_file", "token"))
-    (directory / "agent.toml").write_text(access + 'name = "second-host"\nstate_directory = "."\n')
+    (directory / "agent.toml").write_text(
+        access + 'name = "second-host"\nstate_directory = "."\n' + second_agent_settings)
     (directory / "client.toml").write_text(access + 'agent_socket = "agent.sock"\n')
     agent = start_process(KEEL_BINARY, "agent", "run", "--config", directory / "agent.toml")
     wait_until((directory / "agent.sock").exists, "the second agent listens")

@@ -14,6 +14,7 @@ import threading
 import pytest
 
 from harness import MIB, run_command, run_keel, wait_until
+from helper_cores import limit_agent_cores, read_helper_count
 from nvme_host import (
     INVALID_CONNECT_PARAMETER, OPERATION_DENIED, SUCCESS, WRITE_PROTECTED, ConnectError, Host,
     Queue)
@@ -21,6 +22,8 @@ from nvme_host import (
 FIRST_DATA, SECOND_DATA = b"1" * 512, b"2" * 512
 SECOND_HOST = "nqn.2014-08.org.example:second"
 CLONE_NEWNET = 0x40000000
+# After limit_agent_cores, such a volume has its export on one core, and its stripes on another.
+HELPER_OPTIONS = {"stripes": 4, "reservation_iops": 300}
 
 SCENARIO = """
     [[group]]
@@ -60,15 +63,30 @@ SCENARIO = """
     """
 
 
+with_and_without_helpers = pytest.mark.parametrize("has_helpers", [False, True],
+                                                   ids=["one_core", "helpers"])
+
+
 @pytest.fixture
-def cluster(start_cluster):
+def has_helpers():
+    return False
+
+
+@pytest.fixture
+def cluster(start_cluster, has_helpers):
     cluster = start_cluster(media="ram")
-    cluster.create_volume("disk", "4MiB")
+    if has_helpers:
+        limit_agent_cores(cluster)
+    cluster.create_volume("disk", "4MiB", **HELPER_OPTIONS if has_helpers else {})
     return cluster
 
 
 def attach_volume(cluster, *flags):
     return cluster.query_json("volume", "attach", "disk", "--nvme", *flags)["nvme"]
+
+
+def wait_for_cores(cluster, has_helpers):
+    wait_until(lambda: (read_helper_count(cluster) > 0) == has_helpers, f"{has_helpers=}")
 
 
 def get_refusal_status(target, *arguments):
@@ -104,15 +122,22 @@ def enter_new_network_namespace():
             assert libc.setns(previous.fileno(), CLONE_NEWNET) == 0
 
 
-def test_bench_checks_all_data(cluster, tmp_path):
-    (tmp_path / "scenario.toml").write_text(SCENARIO)
+@with_and_without_helpers
+def test_bench_checks_all_data(cluster, tmp_path, has_helpers):
+    settings = "".join(f"{key} = {value}\n" for key, value in HELPER_OPTIONS.items())
+    # The agent's cores have room for two such volumes.
+    (tmp_path / "scenario.toml").write_text(
+        SCENARIO.replace('name = "', settings + 'name = "', 2 if has_helpers else 0))
     report = cluster.query_json("bench", tmp_path / "scenario.toml", "--interface", "nvme")
     assert report["error_count"] == 0
     assert report["checked_block_count"] >= 2048
 
 
-def test_export_keeps_its_address_and_size_through_a_restart_and_nbd_reads_its_data(cluster):
+@with_and_without_helpers
+def test_export_keeps_its_address_and_size_through_a_restart_and_nbd_reads_its_data(
+        cluster, has_helpers):
     target = attach_volume(cluster)
+    wait_for_cores(cluster, has_helpers)
     assert ipaddress.ip_address(target["traddr"]).is_loopback
     assert cluster.attach_volume("disk", "--nvme").split()[:4] == [
         f"--{key}={target[key]}" for key in ("transport", "traddr", "trsvcid", "nqn")]
@@ -219,6 +244,7 @@ def test_replaced_host_gets_errors(cluster):
         assert replaced_host.read(0) == (OPERATION_DENIED, b"")
 
 
+@with_and_without_helpers
 def test_fenced_host_gets_errors(cluster, run_on_second_host):
     target = attach_volume(cluster)
     with Host(target) as host:

@@ -1,31 +1,20 @@
 """A volume whose reservation exceeds an agent core, so that its stripes run on other cores."""
 
 import os
-import re
 import signal
 
 import nbd
 import pytest
 
 from checked_disk import CheckedDisk
-from harness import read_url, wait_until
-from test_agent_admission import set_core_capacity
+from harness import wait_until
+from helper_cores import CORE_CAPACITY_IOPS, limit_agent_cores, wait_for_helpers
 from test_vhost import SCENARIO, check_export
-
-CORE_CAPACITY_IOPS = 400
 
 
 @pytest.fixture(autouse=True)
 def configure_agent(cluster):
-    set_core_capacity(cluster, f"core_capacity_iops = {CORE_CAPACITY_IOPS}", core_count=4)
-
-
-def wait_for_helpers(cluster, helper_count):
-    def read_helper_counts():
-        metrics = read_url(f"http://{cluster.get_processes()['agent']['metrics_address']}/metrics")
-        return re.findall(r"(?m)^keel_agent_helper_cores (\d+)", metrics)
-    wait_until(lambda: read_helper_counts() == [str(helper_count)],
-               f"the volume has {helper_count} helpers")
+    limit_agent_cores(cluster)
 
 
 @pytest.fixture

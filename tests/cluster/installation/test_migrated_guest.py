@@ -11,6 +11,7 @@ import nbd
 import pytest
 
 from harness import MIB, wait_until
+from helper_cores import CORE_CAPACITY_IOPS, CORE_COUNT, limit_agent_cores, wait_for_helpers
 from qtest_guest import BAR_ADDRESS, BLOCK_BYTES, BUFFER_ADDRESS, USED_ADDRESS, QtestGuest
 
 # The agent checks a waiting request every 10 ms. A shorter time could only hide a failure.
@@ -21,10 +22,27 @@ class StaleBufferError(Exception):
     pass
 
 
+@pytest.fixture(params=[False, True], ids=["one_core", "helpers"])
+def has_helpers(request):
+    """Whether both agents run the volume's stripes on helper cores."""
+    return request.param
+
+
 @pytest.fixture
-def source(cluster, start_process, exit_stack):
-    cluster.create_volume("disk", "4MiB")
-    return QtestGuest(cluster.attach_volume("disk", "--vhost"), start_process, exit_stack)
+def second_agent_settings(has_helpers):
+    settings = f"core_count = {CORE_COUNT}\ncore_capacity_iops = {CORE_CAPACITY_IOPS}\n"
+    return settings if has_helpers else ""
+
+
+@pytest.fixture
+def source(cluster, start_process, exit_stack, has_helpers):
+    if has_helpers:
+        limit_agent_cores(cluster)
+    options = {"stripes": 4, "reservation_iops": 2 * CORE_CAPACITY_IOPS} if has_helpers else {}
+    cluster.create_volume("disk", "4MiB", **options)
+    socket_path = cluster.attach_volume("disk", "--vhost")
+    wait_for_helpers(cluster, 2 if has_helpers else 0)
+    return QtestGuest(socket_path, start_process, exit_stack)
 
 
 @pytest.fixture
@@ -72,6 +90,8 @@ def check_no_replay(cluster, source):
     time.sleep(REPLAY_WAIT_SECONDS)
     source.kill_process()
     cluster.detach_volume("disk")
+    # NBD books more of the agent than the volume's helpers leave.
+    cluster.run_keel("volume", "update", "disk", "--reservation-iops=100")
     handle = nbd.NBD()
     handle.connect_uri(cluster.attach_volume("disk"))
     assert set(handle.pread(BLOCK_BYTES, 0)) == {2}
