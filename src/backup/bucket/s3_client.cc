@@ -38,7 +38,7 @@ std::size_t read_upload(char* data, std::size_t /*item_bytes*/, std::size_t size
   auto& transfer = *static_cast<Transfer*>(user_data);
   const Bytes rest = transfer.upload.subspan(transfer.sent_bytes);
   size = std::min(size, rest.size());
-  std::ranges::copy(rest.first(size), reinterpret_cast<std::byte*>(data));
+  std::copy_n(rest.data(), size, reinterpret_cast<std::byte*>(data));
   transfer.sent_bytes += size;
   return size;
 }

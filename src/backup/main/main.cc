@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <malloc.h>
 #include <systemd/sd-daemon.h>
 
 #include <CLI/CLI.hpp>
@@ -11,7 +12,17 @@
 namespace keel::backup {
 namespace {
 
+// Lets each pack reuse the memory of an earlier one, whose pages need no faults. A pack is freed by
+// another thread than the one that allocates the next, so all threads share one arena. JobAttempt
+// returns the memory. See journal/backup-daemon.md.
+void configure_heap() {
+  mallopt(M_ARENA_MAX, 1);
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 1 << 30);
+}
+
 void run_daemon(const BackupConfig& config) {
+  configure_heap();
   std::signal(SIGPIPE, SIG_IGN);
   const sigset_t signals = reactor::block_stop_signals();
   logging::log_info("starting", {{"name", config.name}, {"version", get_release().version}});
