@@ -18,7 +18,18 @@ A restore writes to a volume that its tenant uses afterwards, so a paused daemon
 name therefore has the job and the attempt, and the controller checks them in the attach's own transaction. The same check gives the attachment the daemon's
 bandwidth. Raising the volume's own caps for the time of a restore was the first idea; a crash would have left them raised.
 
-A restore of the control plane drops all jobs for the same reason: a job in its backup may have finished since.
+A restore of the control plane drops all jobs for the same reason: a job in its backup may have finished since. At first it also unlocked those jobs' volumes, and the
+manual told the operator to delete them. A half-filled volume then read as zeros without an error, so the lock now stays:
+
+| Option | Verdict |
+|---|---|
+| Delete the volumes | The job may have finished, and the tenant may have written to them |
+| Infer the end from the logged holder | A daemon that stops detaches just as one that succeeds does |
+| Log the job's name as a part of the volume's effect | Chosen. With complete logs the answer is exact. Without them a claim decides, and otherwise the volume stays locked until a forced attach |
+
+The objects of a backup that such a restore drops have no record anywhere. A scan or a deletion cannot remove them, because in a second cluster they look like
+a running backup of the first. Only the cluster that has the volume creates its backups, so the next creation removes them. To give every unfinished
+group a marker, checkpoints now stay until the descriptor exists. A volume that is never backed up again keeps such objects.
 
 Problems of backups are a separate list in the status. As a part of `is_healthy`, one tenant's broken schedule would have blocked every rolling restart.
 

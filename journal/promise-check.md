@@ -257,7 +257,7 @@ A model that had not written these features listed what their documents promise,
 | Damage in the bucket fails a restore, and never returns wrong data | Packs, indexes and descriptors that were swapped, cut, extended or replaced | Kept |
 | A restore gives all of its volumes or none | Directed overlaps | **Violated**, and fixed: see below |
 | A backup deletes only its own snapshots | A user's snapshot with a similar name | **Violated**, and fixed |
-| A deletion frees the objects that no other backup needs | The bucket is empty after the last deletion | Kept, except [after a restore of the control plane](../docs/known-issues.md#backups) |
+| A deletion frees the objects that no other backup needs | The bucket is empty after the last deletion | Kept. After a restore of the control plane, only [since a later fix](backup-daemon.md#fencing-and-budget) |
 | A publication survives its leader, and never completes with wrong data | A killed or paused leader, a killed or wiped node, a deleted or corrupt source | Kept |
 
 With the seeds 1, 2 and 4, 13 minutes had 292 faults of the cluster and 67 of backup jobs. They read groups 350 times, and took 76 backups, deleted 67 and

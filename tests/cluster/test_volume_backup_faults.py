@@ -89,8 +89,32 @@ def test_restore_refuses_a_rename_and_fails_after_the_deletion_of_a_finished_vol
     assert "does not exist" in backups.get_error("volume", "show", "data-2")
 
 
-@pytest.mark.xfail(reason="no job deletes the objects of an unfinished backup that the restored "
-                   "database lacks", strict=True)
+@pytest.mark.parametrize("is_finished", [True, False], ids=["finished", "unfinished"])
+def test_restore_of_the_control_plane_unlocks_only_a_complete_volume(backups, tmp_path,
+                                                                     is_finished):
+    cluster, server = backups.cluster, backups.server.process
+    operator = Operator(cluster, tmp_path / "control-plane.backup")
+    disk = create_filled_volume(cluster)
+    backups.start_daemon()
+    backup_id = backups.run_backup("create", "data")["backup_id"]
+    server.send_signal(signal.SIGSTOP)
+    backups.exit_stack.callback(server.send_signal, signal.SIGCONT)
+    job = backups.run_backup("restore", backup_id, "restored", "--no-wait")
+    operator.run_controller("backup")
+    if is_finished:
+        server.send_signal(signal.SIGCONT)
+        backups.wait_for_job(job)
+    operator.restore_and_finish()
+
+    if is_finished:
+        backups.verify_volume("restored", disk.expected_data)
+        return
+    for command in ["volume", "attach", "restored"], ["snapshot", "create", "restored", "s"]:
+        assert "may be incomplete" in backups.get_error(*command)
+    cluster.attach_volume("restored", "--force")
+    cluster.run_keel("snapshot", "create", "restored", "s")
+
+
 def test_restore_of_the_control_plane_leaves_no_objects_of_an_unfinished_backup(backups, tmp_path):
     operator = Operator(backups.cluster, tmp_path / "control-plane.backup")
     create_filled_volume(backups.cluster, "96MiB")

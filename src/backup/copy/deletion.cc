@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "backup/bucket/task_window.h"
+#include "common/logging/log.h"
+#include "keel/status.h"
 
 namespace keel::backup {
 namespace {
@@ -54,15 +56,43 @@ std::vector<std::string> list_unneeded_packs(const Bucket& bucket, const VolumeK
   return {pack_keys.begin(), pack_keys.end()};
 }
 
+void delete_indexes_and_checkpoints(const Bucket& bucket, const VolumeKeys& keys,
+                                    const std::string& backup_id) {
+  for (const std::string& prefix : {keys.index_prefix, keys.checkpoint_prefix})
+    bucket.delete_objects(bucket.list_keys(prefix + backup_id + "-"));
+}
+
 }  // namespace
+
+void delete_lost_backups(const Bucket& bucket, VolumeId lineage_id,
+                         const std::function<bool(const std::string&)>& is_in_catalog) {
+  const VolumeKeys keys{lineage_id};
+  bool has_deleted = false;
+  for (const std::string& key : bucket.list_keys(keys.checkpoint_prefix)) {
+    const std::string file_name = key.substr(keys.checkpoint_prefix.size());
+    const std::string backup_id = file_name.substr(0, file_name.find('-'));
+    if (!api::is_backup_id(backup_id) || is_in_catalog(backup_id)) continue;
+    if (bucket.has_object(kDescriptorPrefix + backup_id)) {
+      bucket.delete_objects({key});
+      continue;
+    }
+    delete_indexes_and_checkpoints(bucket, keys, backup_id);
+    has_deleted = true;
+  }
+  if (!has_deleted) return;
+  try {
+    bucket.delete_objects(list_unneeded_packs(bucket, keys));
+  } catch (const Error& error) {
+    // Another backup's damaged index must not prevent a new backup.
+    if (error.get_code() != StatusCode::kCorrupt) throw;
+    logging::log_warning("cannot delete the packs of a lost backup", {{"error", error.what()}});
+  }
+}
 
 void delete_backup(const Bucket& bucket, const api::BackupInfo& backup) {
   bucket.delete_objects({kDescriptorPrefix + backup.backup_id});
-  for (const api::BackupMember& member : backup.members) {
-    const VolumeKeys keys{member.lineage_id};
-    for (const std::string& prefix : {keys.index_prefix, keys.checkpoint_prefix})
-      bucket.delete_objects(bucket.list_keys(prefix + backup.backup_id + "-"));
-  }
+  for (const api::BackupMember& member : backup.members)
+    delete_indexes_and_checkpoints(bucket, VolumeKeys{member.lineage_id}, backup.backup_id);
   for (const api::BackupMember& member : backup.members)
     bucket.delete_objects(list_unneeded_packs(bucket, VolumeKeys{member.lineage_id}));
 }

@@ -1,6 +1,7 @@
 #include "backup/daemon/job_attempt.h"
 
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include "backup/bucket/interruptible_sleep.h"
 #include "backup/copy/attached_volume.h"
@@ -77,6 +78,7 @@ void JobAttempt::run_attempt(const std::stop_token& stop) {
       sleep_unless_stopped(1s, stop);
     }
   }
+  malloc_trim(0);
   is_finished_ = true;
 }
 
@@ -96,6 +98,8 @@ void JobAttempt::create_backup(const Bucket& bucket) {
   for (std::size_t index = 0; index < backup_.members.size(); ++index) {
     api::BackupMember& member = backup_.members[index];
     if (member.index_id.empty()) {
+      delete_lost_backups(bucket, member.lineage_id,
+                          std::bind_front(&JobAttempt::is_in_catalog, this));
       const api::SnapshotName name{job_.volume_names[index], backup_.snapshot_name};
       const api::SnapshotInfo snapshot = control_client_.get_snapshot(name);
       AttachedVolume volume{client, to_string(name), bucket.stop};
@@ -109,10 +113,20 @@ void JobAttempt::create_backup(const Bucket& bucket) {
       report_backup();
     }
     done_bytes_ = finished_bytes += member.uploaded_bytes;
-    delete_checkpoints(bucket, backup_.backup_id, member.lineage_id);
   }
   // The controllers have accepted these indexes, so every attempt writes the same descriptor.
   bucket.write_descriptor(backup_);
+  // Until now, delete_lost_backups has needed them to find the indexes.
+  for (const api::BackupMember& member : backup_.members)
+    delete_checkpoints(bucket, backup_.backup_id, member.lineage_id);
+}
+
+bool JobAttempt::is_in_catalog(const std::string& backup_id) try {
+  api::BackupClient{control_client_}.get_backup(backup_id);
+  return true;
+} catch (const Error& error) {
+  if (error.get_code() != StatusCode::kNotFound) throw;
+  return false;
 }
 
 void JobAttempt::take_snapshots() {

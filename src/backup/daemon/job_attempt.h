@@ -25,6 +25,7 @@ class JobAttempt {
   void run_attempt(const std::stop_token& stop);
   void run_job(const Bucket& bucket);
   void create_backup(const Bucket& bucket);
+  bool is_in_catalog(const std::string& backup_id);
   void take_snapshots();
   void download_backup(const Bucket& bucket);
   void report_backup();

@@ -204,6 +204,25 @@ TEST_F(RestoreTest, FormerReplicaIsNotChosenOverTheLastPair) {
   EXPECT_EQ(get_status().restore.orphan_member_count, 1);
 }
 
+TEST_F(RestoreTest, ClaimShowsWhetherABackupJobHasFilledTheVolume) {
+  const api::BackupJobInfo job{.job_id = "0123456789abcdef"};
+  wire::Lease lease = reach_epoch();
+  VolumeRecord volume = state.get_volume("a");
+  restore_backup();
+  wire::Lease job_lease = lease;
+  job_lease.holder = api::format_backup_holder(job);
+  send_claim(job_lease);
+  EXPECT_EQ(state.get_volume("a").backup_access.value().job_id, job.job_id);
+
+  volume.backup_access = {job.job_id};
+  commit_transaction({state.make_write(volume)});
+  take_backup();
+  restore_backup();
+  EXPECT_TRUE(state.get_volume("a").backup_access);
+  send_claim(lease);
+  EXPECT_FALSE(state.get_volume("a").backup_access);
+}
+
 // A replayed rollback leaves such a record if the attach followed the backup.
 TEST_F(RestoreTest, AttachmentThatOnlyMembersKnowHasEndedForAPredecessor) {
   VolumeRecord volume = state.get_volume("a");

@@ -11,6 +11,6 @@ KEEL_JSON_FIELDS(controller::DrainEffect, node_name, is_draining, draining_store
 KEEL_JSON_FIELDS(controller::LoggedVolumeRecord, volume_id, tenant, size_bytes, tier, qos,
                  overrides, granted_allocation, host_names, lease_epoch, attach_epoch,
                  has_attachment_ended, holder, standby, revision, abandoned_members, is_reader,
-                 is_deleted, target_copy_count, stripe_copy_counts);
+                 is_deleted, target_copy_count, stripe_copy_counts, backup_job_id);
 
 }  // namespace keel::api

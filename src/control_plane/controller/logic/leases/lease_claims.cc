@@ -4,6 +4,7 @@
 #include <openssl/crypto.h>
 
 #include "common/base/geometry.h"
+#include "control_plane/api/volume_backup.h"
 #include "control_plane/controller/logic/access/assignments.h"
 #include "control_plane/controller/logic/access/volume_keys.h"
 #include "control_plane/controller/logic/leases/attachments.h"
@@ -143,6 +144,11 @@ VolumeRecord apply_claim(const Context& context, const api::HolderReport& report
   const wire::StripeGrant& first_grant = claim.stripes.front();
   const bool is_outdated = precedes_record(first_grant, volume);
   const auto standby = is_outdated ? get_standby_info(volume.lease) : first_grant.standby;
+  const bool has_recorded_settings = !volume.stripes.empty() || volume.lease.replay;
+  // Only a backup job can attach a volume that it has yet to fill.
+  const std::string job_id = context.host_name ? "" : api::parse_backup_holder(claim.holder);
+  volume.backup_access.reset();
+  if (!job_id.empty()) volume.backup_access = {job_id};
   volume.provenance = Provenance::kClaim;
   volume.lease = {.epoch = claim.lease_epoch,
                   .holder_kind = HolderKind::kClient,
@@ -158,7 +164,9 @@ VolumeRecord apply_claim(const Context& context, const api::HolderReport& report
   if (context.host_name && claim.tenant == volume.tenant)
     set_assignment(volume, *context.host_name, /*is_assigned=*/true);
   volume.size_bytes = std::max(volume.size_bytes, first_grant.volume_size_bytes);
-  if (!is_outdated) copy_settings(context.policy, first_grant, volume);
+  // A backup job's grants have the rates of its daemon.
+  if (!is_outdated && !(volume.backup_access && has_recorded_settings))
+    copy_settings(context.policy, first_grant, volume);
   const api::Allocation granted = volume.get_granted_allocation();
   volume.set_granted_allocation(
       {std::max(granted.size_bytes, first_grant.volume_size_bytes),

@@ -113,7 +113,7 @@ Transaction plan_record_salvage(const Context& context, const VolumeRecord& curr
 
 std::vector<api::LostStripe> list_lost_stripes(const Context& context, const VolumeRecord& volume) {
   check_writable(volume);
-  check_not_being_restored(volume);
+  check_not_being_restored(context.state, volume);
   std::vector<api::LostStripe> stripes;
   for (const VolumeRecord* record : context.state.list_lineage(volume))
     std::ranges::move(list_record_stripes(context, *record), std::back_inserter(stripes));
@@ -122,7 +122,8 @@ std::vector<api::LostStripe> list_lost_stripes(const Context& context, const Vol
 
 Transaction plan_salvage(const Context& context, const VolumeRecord& current) {
   check_writable(current);
-  check_not_being_restored(current);  // The job would continue after the writes that are lost.
+  // The job would continue after the writes that are lost.
+  check_not_being_restored(context.state, current);
   for (const VolumeRecord* record : context.state.list_lineage(current)) {
     Transaction writes = plan_record_salvage(context, *record);
     if (writes.empty()) continue;

@@ -78,7 +78,9 @@ LoggedVolumeRecord make_logged_volume(const VolumeRecord& volume, Revision revis
           .revision = revision,
           .abandoned_members = list_abandoned_members(volume),
           .target_copy_count = volume.get_target_copy_count(),
-          .stripe_copy_counts = list_copy_counts(volume)};
+          .stripe_copy_counts = list_copy_counts(volume),
+          .backup_job_id =
+              volume.backup_access ? std::optional{volume.backup_access->job_id} : std::nullopt};
 }
 
 void apply_logged_absences(const LoggedVolumeRecord& logged, VolumeRecord& volume) {
@@ -94,6 +96,8 @@ void apply_logged_volume(const LoggedVolumeRecord& logged, VolumeRecord& volume)
   volume.size_bytes = std::max(granted_bytes, logged.size_bytes);
   apply_logged_absences(logged, volume);
   apply_copy_counts(logged, volume);
+  volume.backup_access.reset();
+  if (logged.backup_job_id) volume.backup_access = {*logged.backup_job_id};
   if (!volume.is_predecessor()) apply_settings(logged, granted_bytes, volume);
   if (std::pair{logged.lease_epoch, logged.has_attachment_ended} >=
       std::pair{volume.lease.epoch, volume.lease.has_attachment_ended})

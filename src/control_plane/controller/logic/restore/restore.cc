@@ -98,10 +98,10 @@ Record prepare_restored_record(Record record, Revision backup_revision) {
   if (auto* volume = std::get_if<VolumeRecord>(&record)) {
     if (volume->is_reader) return std::monostate{};  // A reader has no data of its own.
     prepare_volume(*volume, backup_revision);
-    volume->backup_access.reset();
   }
-  // A job may have finished since, and its repetition would overwrite a volume that is in use. A
-  // scan of the bucket completes the catalog.
+  // A job may have finished since, and its repetition would overwrite a volume that is in use. Its
+  // volumes keep their backup_access unless a log or a claim shows that it has finished. A scan of
+  // the bucket completes the catalog.
   if (auto* backup = std::get_if<BackupRecord>(&record)) {
     if (backup->info.state != api::BackupState::kComplete) return std::monostate{};
     *backup = {backup->info, /*is_imported=*/true};

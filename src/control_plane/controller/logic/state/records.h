@@ -634,6 +634,7 @@ struct LoggedVolumeRecord {
   // Both are absent in the logs of earlier releases.
   std::optional<std::uint32_t> target_copy_count{};
   std::vector<std::uint32_t> stripe_copy_counts{};
+  std::optional<std::string> backup_job_id{};  // The job that has yet to fill the volume.
 
   bool operator==(const LoggedVolumeRecord&) const = default;
 };

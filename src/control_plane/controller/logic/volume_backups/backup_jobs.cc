@@ -129,6 +129,21 @@ std::optional<std::string> find_deleted_target(const ClusterState& state,
   return std::nullopt;
 }
 
+// Returns whether a restore of the control plane has dropped the job that was filling `volume`.
+bool has_lost_job(const ClusterState& state, const VolumeRecord& volume) {
+  return volume.backup_access &&
+         state.get_backup_table().find_job(volume.backup_access->job_id) == nullptr;
+}
+
+void check_no_lost_job(const ClusterState& state, const VolumeRecord& volume) {
+  if (!has_lost_job(state, volume)) return;
+  throw Error(StatusCode::kConflict,
+              fmt::format("volume \"{}\" may be incomplete, because a restore of the control plane "
+                          "has ended backup job {}; delete it and repeat `keel backup restore`, or "
+                          "attach it with --force if that job had succeeded",
+                          volume.name, volume.backup_access->job_id));
+}
+
 }  // namespace
 
 Write make_write(const ClusterState& state, BackupJobRecord job) {
@@ -310,7 +325,9 @@ api::AttachRequest admit_backup_attach(const Context& context, api::AttachReques
   const BackupTable& table = context.state.get_backup_table();
   const std::string job_id = api::parse_backup_holder(request.holder);
   if (job_id.empty() || context.host_name) {
+    if (request.is_forced && has_lost_job(context.state, volume)) volume.backup_access.reset();
     if (!volume.backup_access) return request;
+    check_no_lost_job(context.state, volume);
     throw Error(StatusCode::kConflict,
                 fmt::format("cannot attach \"{}\": backup job {} uses it; see `keel backup jobs`",
                             volume.name, volume.backup_access->job_id));
@@ -343,8 +360,9 @@ void check_not_being_backed_up(const ClusterState& state, const VolumeRecord& vo
   }
 }
 
-void check_not_being_restored(const VolumeRecord& volume) {
+void check_not_being_restored(const ClusterState& state, const VolumeRecord& volume) {
   if (!volume.backup_access) return;
+  check_no_lost_job(state, volume);
   throw Error(StatusCode::kConflict,
               fmt::format("backup job {} is restoring volume \"{}\"; see `keel backup jobs`",
                           volume.backup_access->job_id, volume.name));

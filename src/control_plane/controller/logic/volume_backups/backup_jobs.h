@@ -39,11 +39,11 @@ Transaction plan_job_dispatch(const Context& context, std::uint64_t time_ms);
 
 // Returns `request`, forced if it replaces an earlier attempt of its job, and gives `volume` the
 // budget of that job's daemon. Throws Error with kConflict if `volume` belongs to another job, or
-// if the attempt has ended.
+// if the attempt has ended. A forced attach takes `volume` from a job that no longer exists.
 api::AttachRequest admit_backup_attach(const Context& context, api::AttachRequest request,
                                        VolumeRecord& volume);
 // Throws Error with kConflict if a job has yet to fill the volume.
-void check_not_being_restored(const VolumeRecord& volume);
+void check_not_being_restored(const ClusterState& state, const VolumeRecord& volume);
 // Throws Error with kConflict if a backup of the volume is unfinished.
 void check_not_being_backed_up(const ClusterState& state, const VolumeRecord& volume);
 

@@ -123,7 +123,7 @@ Transaction plan_backup_creation(const Context& context, const api::CreateBackup
   std::vector<VolumeId> volume_ids;
   for (const std::string& name : request.volume_names) {
     const VolumeRecord& volume = context.get_volume(name);
-    check_not_being_restored(volume);
+    check_not_being_restored(context.state, volume);
     volume_ids.push_back(volume.volume_id);
     backup.members.push_back({.volume_name = name,
                               .lineage_id = volume.get_lineage_id(),

@@ -20,7 +20,7 @@ using api::SnapshotName;
 void check_creation(const ClusterState& state, const VolumeRecord& volume) {
   check_writable(volume);
   check_not_deleting(state, volume);
-  check_not_being_restored(volume);
+  check_not_being_restored(state, volume);
   if (count_snapshots(state, volume) >= kSnapshotCountMax) {
     throw Error(StatusCode::kInsufficientCapacity,
                 fmt::format("volume \"{}\" has its maximum of {} snapshots; delete one",

@@ -23,7 +23,8 @@ Transaction plan_rename(const Context& context, const VolumeRecord& volume,
     check_name_unused(context, to_string(api::SnapshotName{new_name, snapshot->name}));
   // The record of an attached snapshot has the volume's name in its own.
   check_snapshots_unused(state, volume);
-  check_not_being_restored(volume);  // The job attaches each of its volumes by name.
+  // The job attaches each of its volumes by name.
+  check_not_being_restored(context.state, volume);
 
   VolumeRecord renamed = volume;
   renamed.name = new_name;
