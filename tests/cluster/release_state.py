@@ -8,10 +8,12 @@ are released, a change of them may replace it: delete the directory, and run thi
 in the output protect only random data.
 """
 
+import contextlib
 import hashlib
 import json
 import random
 import secrets
+import struct
 import sys
 import tempfile
 import time
@@ -20,12 +22,16 @@ from pathlib import Path
 import nbd
 
 from checked_disk import BLOCK_BYTES
-from harness import MIB, DevCluster, run_command
+from harness import MIB, DevCluster, run_command, wait_until
+from volume_backups import BackupSetup
 
 ARCHIVE_FILE_NAME = "state.tar.xz"
 MANIFEST_FILE_NAME = "manifest.json"
 ARCHIVED_PATTERNS = ("node-*/stores", "etcd-0/data", "agent/state", "controller-0/audit*.log",
-                     "credentials/cluster.*", "backup")
+                     "credentials/cluster.*", "backup", "bucket")
+NODE_COUNT = 5
+# A checkpoint defers updates to a backlog from 1,024 dirty leaves on. Each leaf maps 1 MiB.
+SCATTERED_OFFSETS = range(0, 1040 * 16 * MIB, 16 * MIB)
 # The fields of each listing that no restart, repair or restore changes.
 STABLE_FIELDS = {
     "volume": ("name", "volume_id", "size_bytes", "stripe_count", "tier", "qos", "origin"),
@@ -99,6 +105,42 @@ class VolumeWriter:
         return blocks
 
 
+def count_backlogs(store_path):
+    """Reads JournalHeader::backlog_count of format.h from a root chain of one page."""
+    with store_path.open("rb") as store_file:
+        root_address, = struct.unpack_from("<I", store_file.read(BLOCK_BYTES), 56)
+        store_file.seek(root_address * BLOCK_BYTES)
+        page = store_file.read(BLOCK_BYTES)
+    plane_page_count, _, bucket_count, garbage_count = struct.unpack_from("<4Q", page, 40)
+    header_offset = 72 + 16 * plane_page_count + 8 * bucket_count + 32 * garbage_count
+    return struct.unpack_from("<Q", page, header_offset + 16)[0]
+
+
+def create_backups(cluster, writers):
+    """Saves a full and an incremental backup of the writers' volumes in the directory `bucket`.
+
+    Returns the digests of each backup's volumes, by its identifier.
+    """
+    backup_digests = {}
+    with contextlib.ExitStack() as stack:
+        setup = BackupSetup.start_server(cluster, stack)
+        setup.start_daemon("backup-daemon")
+        for _ in range(2):
+            names = [writer.name.removeprefix("default/") for writer in writers]
+            backup_digests[setup.run_backup("create", *names)["backup_id"]] = {
+                name: compute_digest(writer.blocks) for name, writer in zip(names, writers)}
+            for writer in writers:
+                writer.change_blocks(8)
+        for key in setup.server.list_objects():
+            path = cluster.directory / "bucket" / key
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(setup.server.access_object("GET", key))
+    wait_until(lambda: cluster.run_keel("backup", "remove-daemon", "backup-daemon",
+                                        expected_exit_code=None).returncode == 0,
+               "the backup daemon is removed")
+    return backup_digests
+
+
 def populate_cluster(cluster):
     """Returns the manifest, and leaves every process killed."""
     digests = {}
@@ -145,6 +187,15 @@ def populate_cluster(cluster):
         digests[f"{writer.name}@nightly"] = compute_digest(writer.blocks)
         writer.change_blocks()
 
+    ledger = create_volume("default/ledger", "--size=1MiB", "--stripes=2", "--copies=3")
+    converted = create_volume("default/converted", "--size=1MiB", "--stripes=1")
+    for writer in ledger, converted:
+        writer.change_blocks()
+        writer.take_snapshot("first")
+    cluster.run_keel("volume", "update", "converted", "--copies=3", "--wait=60")
+    backup_digests = create_backups(cluster, [ledger, converted])
+    run_on_export(cluster, "detach", converted.name, "--force")
+
     # The restart loads a second cluster key.
     cluster.run_dev("down")
     with open(cluster.directory / "credentials/cluster.keys", "a") as keys_file:
@@ -153,12 +204,14 @@ def populate_cluster(cluster):
     cluster.run_keel("cluster", "rotate-key")
     orders.attach_volume("--tcp")
     clone.attach_volume()
+    ledger.attach_volume()
     orders.change_blocks()
     orders.take_snapshot("tuesday")
     cluster.run_keel("snapshot", "delete", "orders@deleted")
     del digests["default/orders@deleted"]
     cluster.run_keel("snapshot", "attach", "orders@tuesday")
-    degraded = create_volume("default/degraded", "--size=1MiB", "--stripes=1")
+    degraded = create_volume("default/degraded", f"--size={SCATTERED_OFFSETS.stop}",
+                             "--stripes=1", "--limit-iops=100000")
     degraded.change_blocks(64)
     cluster.wait_until_healthy()
     # An idle store writes a checkpoint after 1 s. The later writes are only in the logs.
@@ -166,8 +219,13 @@ def populate_cluster(cluster):
     cluster.run_keel("controller", "backup", cluster.directory / "backup",
                      "--config", cluster.get_config_path("controller-0"))
 
-    cluster.run_dev("kill", cluster.get_stripe_nodes("degraded")[0])
-    for writer in orders, clone, degraded:
+    # The store's next checkpoint, a second later, would merge the backlog.
+    stale_node = cluster.get_stripe_nodes("degraded")[0]
+    degraded.write_blocks(SCATTERED_OFFSETS)
+    wait_until(lambda: count_backlogs(cluster.get_store_path(stale_node)), "a store has a backlog")
+    cluster.run_dev("kill", stale_node)
+    assert count_backlogs(cluster.get_store_path(stale_node))
+    for writer in orders, clone, ledger, degraded:
         writer.change_blocks()
     cluster.run_keel("volume", "detach", "degraded", "--force")
     assert cluster.query_json("volume", "show", "degraded")["health"] == "degraded"
@@ -175,12 +233,16 @@ def populate_cluster(cluster):
     for name in reversed(cluster.get_processes()):
         cluster.run_dev("kill", name)
     return {"digests": digests, "records": records, "tokens": tokens,
+            "node_count": NODE_COUNT, "backups": backup_digests,
+            "three_copies": ["converted", "ledger"],
             "host_names": {"rolled-back": ["agent"]},
             "labels": {"orders": [{"key": "team", "value": "shop"}]},
-            "groups": {"nightly": ["clone", "orders"]},
+            "groups": {"nightly": ["clone", "orders"],
+                       f"backup-{list(backup_digests)[-1]}": ["converted", "ledger"]},
             "images": {"base": digests["default/orders@monday"]},
             "attached_over_tcp": "default/orders",
-            "attached": ["default/orders", "default/orders@tuesday", "default/clone"]}
+            "attached": ["default/orders", "default/orders@tuesday", "default/clone",
+                         "default/ledger"]}
 
 
 def write_archive(cluster_directory, archive_path):
@@ -190,16 +252,19 @@ def write_archive(cluster_directory, archive_path):
                    for pattern in ARCHIVED_PATTERNS for path in cluster_directory.glob(pattern))
     run_command("find", *paths, "-type", "f", "-size", "+1M",
                 "-exec", "fallocate", "--dig-holes", "{}", ";", cwd=cluster_directory)
-    run_command("tar", "--create", "--sparse", "--xz", "--owner=0", "--group=0", "--numeric-owner",
+    # The dictionary spans all stores, so that a block's copies take no space.
+    run_command("tar", "--create", "--sparse", "--use-compress-program=xz --lzma2=dict=128MiB",
+                "--owner=0", "--group=0", "--numeric-owner",
                 "--file", archive_path, *paths, cwd=cluster_directory)
 
 
 def main(output_directory):
     output_directory.mkdir()
     with tempfile.TemporaryDirectory() as directory:
-        cluster = DevCluster(directory)
+        cluster = DevCluster(Path(directory, "cluster"))
         try:
-            cluster.run_dev("up", "--polling=block", "--capacity-iops-min=40000")
+            cluster.run_dev("up", "--polling=block", "--capacity-iops-min=40000",
+                            f"--nodes={NODE_COUNT}")
             manifest = populate_cluster(cluster)
             write_archive(cluster.directory, output_directory / ARCHIVE_FILE_NAME)
         finally:

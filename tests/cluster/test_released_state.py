@@ -1,4 +1,4 @@
-"""The stores, etcd data, backup and agent state that each release wrote open whole."""
+"""The stores, etcd data, backups, logs and agent state that each release wrote open whole."""
 
 import json
 import shutil
@@ -11,9 +11,18 @@ from checked_disk import BLOCK_BYTES
 from harness import MIB, run_command, run_keel, wait_until
 from release_state import (ARCHIVE_FILE_NAME, MANIFEST_FILE_NAME, VolumeWriter, compute_digest,
                            connect_export, list_records, run_on_export)
+from volume_backups import BackupSetup, needs_minio
 
 RELEASE_DIRECTORIES = sorted((Path(__file__).parent / "releases").iterdir())
-NODE_NAMES = [f"node-{index}" for index in range(4)]
+
+
+def read_manifest(release_directory):
+    return {"node_count": 4} | json.loads((release_directory / MANIFEST_FILE_NAME).read_text())
+
+
+def list_releases_with(key):
+    return [pytest.param(directory, id=directory.name)
+            for directory in RELEASE_DIRECTORIES if key in read_manifest(directory)]
 
 
 @pytest.fixture(params=RELEASE_DIRECTORIES, ids=lambda directory: directory.name)
@@ -23,12 +32,13 @@ def release_directory(request):
 
 @pytest.fixture
 def manifest(release_directory):
-    return json.loads((release_directory / MANIFEST_FILE_NAME).read_text())
+    return read_manifest(release_directory)
 
 
 @pytest.fixture
-def stopped_cluster(cluster, release_directory):
+def stopped_cluster(start_cluster, release_directory, manifest):
     """A cluster with its own ports, paths and certificates, and only the release's data."""
+    cluster = start_cluster(nodes=manifest["node_count"])
     cluster.run_dev("down")
     for name in cluster.get_processes():
         for path in (cluster.directory / name).iterdir():
@@ -42,12 +52,16 @@ def stopped_cluster(cluster, release_directory):
 
 
 def read_blocks(uri):
-    """Returns a dict of the export's blocks by offset, without its holes of more than 4 MiB."""
+    """Returns a dict of the export's nonzero blocks by offset. It skips holes of over 4 MiB."""
     handle = connect_export(uri)
-    return {offset: bytes(handle.pread(BLOCK_BYTES, offset))
-            for extent in json.loads(run_command("nbdinfo", "--map", "--json", uri).stdout)
-            if "zero" not in extent["description"] or extent["length"] <= 4 * MIB
-            for offset in range(extent["offset"], extent["offset"] + extent["length"], BLOCK_BYTES)}
+    blocks = {}
+    for extent in json.loads(run_command("nbdinfo", "--map", "--json", uri).stdout):
+        if "zero" not in extent["description"] or extent["length"] <= 4 * MIB:
+            data = handle.pread(extent["length"], extent["offset"])
+            blocks |= {extent["offset"] + offset: bytes(block)
+                       for offset in range(0, len(data), BLOCK_BYTES)
+                       if (block := data[offset:offset + BLOCK_BYTES]) != bytes(BLOCK_BYTES)}
+    return blocks
 
 
 def verify_exports(cluster, digests):
@@ -61,6 +75,9 @@ def verify_records(cluster, manifest):
         assert cluster.query_json("volume", "show", name)["host_names"] == host_names
     for name, labels in manifest.get("labels", {}).items():
         assert cluster.query_json("volume", "show", name)["labels"] == labels
+    assert manifest.get("three_copies", []) == [
+        volume["name"] for volume in cluster.query_json("volume", "list")
+        if volume["copy_count"] == 3]
     assert manifest.get("groups", {}) == {
         group["name"]: sorted(snapshot["volume_name"] for snapshot in group["snapshots"])
         for group in cluster.query_json("snapshot", "list-groups")}
@@ -102,8 +119,11 @@ def list_problems(cluster):
     return cluster.query_json("cluster", "status")["problems"]
 
 
-@pytest.mark.parametrize("missing_node", NODE_NAMES)
-def test_any_three_stores_have_all_data(stopped_cluster, manifest, missing_node):
+@pytest.mark.parametrize("release_directory, missing_node", [
+    pytest.param(directory, f"node-{index}", id=f"{directory.name}-node-{index}")
+    for directory in RELEASE_DIRECTORIES
+    for index in range(read_manifest(directory)["node_count"])])
+def test_all_stores_but_one_have_all_data(stopped_cluster, manifest, missing_node):
     """No rebuild can hide a store that did not open. Without the current replica of a degraded
     stripe, its last writes are only on the witness.
     """
@@ -115,6 +135,42 @@ def test_any_three_stores_have_all_data(stopped_cluster, manifest, missing_node)
                "the node counts as down")
     stopped_cluster.run_keel("node", "remove", missing_node)
     verify_exports(stopped_cluster, manifest["digests"])
+
+
+@pytest.mark.parametrize("release_directory", list_releases_with("three_copies"))
+def test_three_copies_serve_without_two_replicas(stopped_cluster, manifest):
+    cluster = stopped_cluster
+    cluster.run_dev("up")
+    for name in manifest["three_copies"]:
+        cluster.wait_until_healthy()
+        nodes = cluster.get_stripe_nodes(name)[:2]
+        for node in nodes:
+            cluster.run_dev("kill", node)
+        verify_exports(cluster, {export: manifest["digests"][export]
+                                 for export in (f"default/{name}", f"default/{name}@first")})
+        for node in nodes:
+            cluster.run_dev("start", node)
+
+
+@needs_minio
+@pytest.mark.parametrize("release_directory", list_releases_with("backups"))
+@pytest.mark.parametrize("is_new_cluster", [False, True])
+def test_backups_in_the_bucket_restore(stopped_cluster, manifest, is_new_cluster, start_cluster,
+                                       exit_stack, tmp_path):
+    bucket_directory = stopped_cluster.directory / "bucket"
+    cluster = start_cluster(tmp_path / "new", nodes=manifest["node_count"]) if is_new_cluster \
+        else stopped_cluster
+    cluster.run_dev("up")
+    setup = BackupSetup.start_server(cluster, exit_stack)
+    for path in filter(Path.is_file, bucket_directory.rglob("*")):
+        setup.server.access_object("PUT", path.relative_to(bucket_directory), path.read_bytes())
+    setup.start_daemon("backup-daemon")
+    wait_until(lambda: setup.list_states() == dict.fromkeys(manifest["backups"], "complete"),
+               "the catalog has the bucket's backups")
+    for backup_id, digests in manifest["backups"].items():
+        setup.run_backup("restore", backup_id, f"--suffix=-{backup_id}")
+        verify_exports(cluster, {f"default/{name}-{backup_id}": digest
+                                 for name, digest in digests.items()})
 
 
 def test_agent_resumes_its_exports_and_keeps_their_keys(stopped_cluster, manifest, tmp_path):

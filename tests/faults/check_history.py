@@ -19,7 +19,7 @@ Each line is a Unix time and an event. Only the order of the lines matters.
     snapshotting NAME                         The snapshot may be taken from now on.
     snapshotted NAME                          It has been taken.
     contents NAME [VALUE*COUNT ...]           All its sectors, read at any later time.
-    begin CONDITION, end CONDITION            CONDITION is outage (at most one node runs), full
+    begin CONDITION, end CONDITION            CONDITION is outage (too few nodes serve), full
                                               (stores may be full), migration (both hosts serve), or
                                               agent_stop.
 
@@ -208,7 +208,7 @@ class Checker:
                             "which it received after it had lost the lease")
         elif request.is_sent_in_outage and "outage" in self.conditions:
             raise Violation(Promise.TWO_NODES, f"the write of line {request.start} was "
-                                               "acknowledged while at most one node was running")
+                                               "acknowledged while too few nodes were serving")
         for sector, version in zip(request.sectors, request.versions):
             self.confirm_version(sector, version, request.start)
         self.statistics["write_count" if request.value else "read_count"] += 1

@@ -12,6 +12,7 @@ import collections
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -25,29 +26,44 @@ from network import can_partition
 from promises import LOAD_PROMISES, Promise
 
 CPU_COUNT_MAX = 8
-CONCURRENT_RUN_COUNT = 6
 RANDOM_RUNS = {
     "random_file": ["--media=file"], "random_ram": ["--media=ram", "--cores-per-node=2"],
     "random_backups": ["--media=ram", "--volumes=1", "--backups"],
     "random_three_copies": ["--media=ram", "--copies=3", "--nodes=6", "--volume-size=4MiB",
                             "--hot-block-fraction=0.3"]}
+HELPER_RUN_FLAGS = ["--media=ram", "--agent-cores=10", "--volume-size=4MiB",
+                    "--disjoint-pairs"]
 EPISODE_FLAGS = {"trim_full_stores": ["--store-size=128MiB"],
-                 "drain_and_replace_disk": ["--cores-per-node=2"]}
+                 "drain_and_replace_disk": ["--cores-per-node=2"],
+                 "fail_node_pairs": ["--copies=3", "--nodes=6"],
+                 "convert_during_faults": ["--copies=2", "--nodes=6"]}
 
 
-def list_runs(seconds):
-    """Returns the flags of each run of run_faults.py, by its name."""
-    return {name: [*flags, f"--seconds={seconds}"] for name, flags in RANDOM_RUNS.items()} | {
-        name: [f"--episode={name}", f"--seconds={seconds / 4}", "--volume-size=4MiB",
-               *EPISODE_FLAGS.get(name, [])] for name in DIRECTED_EPISODES}
+def list_runs(seconds, seed=1, network="udp", copy_count=2):
+    """Returns the flags of each run of run_faults.py, by its name. A run's index selects its seed,
+    so add new runs at the end.
+    """
+    runs = {name: [*flags, f"--seconds={seconds}"] for name, flags in RANDOM_RUNS.items()}
+    runs |= {name: [f"--episode={name}", f"--seconds={seconds / 4}", "--volume-size=4MiB",
+                    "--disjoint-pairs", *EPISODE_FLAGS.get(name, [])] for name in DIRECTED_EPISODES}
+    if copy_count == 3:
+        # The final scans restore a backup, which needs five nodes besides the stopped pair.
+        runs["random_backups"] += ["--nodes=7", "--disjoint-pairs"]
+    runs["random_helper_cores"] = [*HELPER_RUN_FLAGS, f"--seconds={seconds}"]
+    # A run's own flags override these.
+    return {name: [f"--seed={100 * seed + index}", "--partitions", f"--network={network}",
+                   f"--copies={copy_count}", f"--nodes={copy_count + 3}", *flags]
+            for index, (name, flags) in enumerate(runs.items())}
 
 
 def execute_run(script_name, directory, flags):
     """Returns the result of the script, or None if it has failed without one."""
     with directory.with_suffix(".log").open("w") as log:
+        # Linux shares the CPUs among sessions, and hangs up on a paused node of an orphaned job.
         subprocess.run(
             ["setpriv", "--pdeathsig=KILL", Path(__file__).with_name(script_name),
-             f"--directory={directory}", *flags], stdout=log, stderr=log)
+             f"--directory={directory}", *flags], stdout=log, stderr=log,
+            start_new_session=True)
     # The stores of a failed run move from shared memory to its directory.
     if (directory / "cluster/dev-cluster.toml").exists():
         DevCluster(directory / "cluster").run_dev("down")
@@ -88,23 +104,30 @@ def main():
                              "quarter of it (default: 180)")
     parser.add_argument("--only", choices=["faults", "load"],
                         help="checks only the promises about data, or only P3 to P6")
+    parser.add_argument("--network", choices=["udp", "xdp"], default="udp")
+    parser.add_argument("--copies", type=int, choices=[2, 3], default=2,
+                        help="of the runs that work with either; with 3, nodes fail in pairs")
+    parser.add_argument("--jobs", type=int, default=6, help="concurrent fault runs (default: 6)")
+    parser.add_argument("--run", action="append", choices=list_runs(0), metavar="NAME",
+                        help="of the fault runs, only this one of %(choices)s; may be repeated")
     options = parser.parse_args()
-    fault_runs = {} if options.only == "load" else list_runs(options.seconds)
+    fault_runs = {} if options.only == "load" else list_runs(
+        options.seconds, options.seed, options.network, options.copies)
     if fault_runs and not can_partition():
         sys.exit("cannot filter packets in a new network namespace; run as root, with nftables")
+    signal.signal(signal.SIGINT, signal.SIG_DFL)  # The runs end with this process.
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:CPU_COUNT_MAX])
 
     # A short path, for the Unix sockets. Unlike /tmp, /var/tmp is on a disk.
     directory = Path(tempfile.mkdtemp(prefix="keel-", dir="/var/tmp"))
     print(f"The histories and logs are in {directory}, and stay after a failure.", file=sys.stderr)
-    with ThreadPoolExecutor(CONCURRENT_RUN_COUNT) as executor:
-        runs = {name: executor.submit(
-                    execute_run, "run_faults.py", directory / name,
-                    [f"--seed={100 * options.seed + index}", "--partitions", *flags])
-                for index, (name, flags) in enumerate(fault_runs.items())}
+    with ThreadPoolExecutor(options.jobs) as executor:
+        runs = {name: executor.submit(execute_run, "run_faults.py", directory / name, flags)
+                for name, flags in fault_runs.items() if not options.run or name in options.run}
     results = {name: run.result() for name, run in runs.items()}
     if options.only != "faults":
-        results["load"] = execute_run("run_load.py", directory / "load", [f"--seed={options.seed}"])
+        results["load"] = execute_run("run_load.py", directory / "load", [
+            f"--seed={options.seed}", f"--network={options.network}", f"--copies={options.copies}"])
     promises = {"faults": set(Promise) - LOAD_PROMISES, "load": LOAD_PROMISES, None: Promise}
     are_kept = print_verdicts(promises[options.only],
                               {name: result for name, result in results.items() if result})

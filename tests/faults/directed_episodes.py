@@ -14,11 +14,13 @@ import nbd
 from checked_disk import BLOCK_BYTES, CheckedDisk
 from fault_cluster import read_config, replace_in_config
 from harness import GIB, MIB, read_url, wait_until
+from image_episode import publish_image_during_faults
 from nemesis import apply_to_processes, log_event
 from promises import Promise, check_promise
 from workload import run_recorder_command
 
 HOLDER_TIMEOUT_SECONDS = 30  # The controllers' default.
+PAIR_FAULT_KINDS = "kill", "pause", "isolate"
 
 
 @contextlib.contextmanager
@@ -44,6 +46,83 @@ def kill_all_nodes_but_one(nemesis):
     time.sleep(3)
     run_commands(nemesis, "end outage")
     restart_nodes()
+
+
+def cut_off_all_but_too_few_nodes(nemesis):
+    """One node fewer than the volumes have copies stays connected. This also fails if the
+    partitions drop no packets.
+    """
+    cluster = nemesis.cluster
+    run_commands(nemesis, "idle")
+    nodes = nemesis.choose_targets(cluster.nodes, len(cluster.nodes) - nemesis.failed_node_count)
+    heal_partition = nemesis.partition("cut_off_nodes", nodes, cluster.processes)
+    run_commands(nemesis, "begin outage", "load")
+    time.sleep(3)
+    run_commands(nemesis, "end outage")
+    heal_partition()
+
+
+def choose_replica_pair(nemesis):
+    """Returns the nodes of a stripe's first two replicas. Two copies survive most other pairs."""
+    names = nemesis.cluster.get_stripe_nodes(nemesis.generator.choice(nemesis.volumes).name)[:2]
+    return nemesis.choose_targets([node for node in nemesis.cluster.nodes if node.name in names], 2)
+
+
+def fail_node_pair(nemesis, kind):
+    """Two nodes are killed, paused or isolated together, while all data is read."""
+    cluster = nemesis.cluster
+    nodes = choose_replica_pair(nemesis)
+    inject_fault = {"kill": nemesis.kill_processes, "pause": nemesis.pause_processes,
+                    "isolate": lambda *arguments: nemesis.partition(*arguments, cluster.processes)}
+    end_fault = inject_fault[kind](f"{kind}_pair", nodes)
+    nemesis.check_progress()
+    run_commands(nemesis, "scan")
+    nemesis.hold_faults()
+    end_fault()
+
+
+def fail_node_pairs(nemesis):
+    """Needs three copies. The wipe comes first, so that the later reads depend on the rebuild."""
+    with check_promise(Promise.NODE_PAIRS):
+        nodes = choose_replica_pair(nemesis)
+        with nemesis.expect_new_stores(*nodes):
+            nemesis.wipe_nodes(*nodes)
+            nemesis.check_progress()
+            run_commands(nemesis, "scan")
+        nemesis.counts["wipe_pair_count"] += 1
+        for kind in PAIR_FAULT_KINDS:
+            nemesis.finish_phase()
+            fail_node_pair(nemesis, kind)
+            nemesis.counts[f"{kind}_pair_count"] += 1
+
+
+def convert_volumes(nemesis, copy_count):
+    """Faults overlap the conversions, and every second one is reversed for a moment."""
+    def convert_volume(volume, copy_counts):
+        for count in copy_counts:
+            nemesis.repeat_keel("volume", "update", volume.name, f"--copies={count}")
+            time.sleep(0.3)
+        nemesis.repeat_keel("volume", "update", volume.name, f"--copies={copy_count}", "--wait=30")
+        record = json.loads(nemesis.cluster.repeat_keel("volume", "show", volume.name, "--json"))
+        assert record["copy_count"] == copy_count, record
+
+    for index, volume in enumerate(nemesis.volumes):
+        nemesis.count_fault("convert_volume", volume.name, f"--copies={copy_count}")
+        nemesis.commands.append(nemesis.executor.submit(
+            convert_volume, volume, [copy_count, 5 - copy_count] * (index % 2)))
+    nemesis.run_overlapping_faults(3)
+    nemesis.finish_phase()
+    nemesis.counts["conversion_count"] += len(nemesis.volumes)
+
+
+def convert_during_faults(nemesis):
+    """Needs two copies and six nodes. With their third copy, the volumes serve without a pair."""
+    with check_promise(Promise.CONVERSIONS):
+        convert_volumes(nemesis, 3)
+        fail_node_pair(nemesis, nemesis.generator.choice(PAIR_FAULT_KINDS))
+        # The pair still recovers.
+        nemesis.busy_targets.clear()
+        convert_volumes(nemesis, 2)
 
 
 def take_over_during_faults(nemesis):
@@ -103,12 +182,12 @@ def drain_and_replace_disk(nemesis):
 def wipe_node_while_degraded(nemesis):
     """The last writes of some stripes then exist only on their witness."""
     with suspend_snapshots(nemesis):
-        restart_node = nemesis.kill_node()
+        restart_nodes = nemesis.kill_node(nemesis.failed_node_count)
         nemesis.check_failover()
-        node, = nemesis.choose_targets(nemesis.cluster.nodes)
-        with nemesis.expect_new_stores(node):
-            nemesis.wipe_nodes(node)
-            restart_node()
+        nodes = nemesis.choose_targets(nemesis.cluster.nodes, nemesis.failed_node_count)
+        with nemesis.expect_new_stores(*nodes):
+            nemesis.wipe_nodes(*nodes)
+            restart_nodes()
 
 
 def kill_clients_with_queued_writes(nemesis):
@@ -363,7 +442,7 @@ def migrate_under_faults(nemesis):
         nemesis.count_fault("migrate_volume", volume.name)
         cluster.attach_volume(volume.name, "--standby", host=1 - volume.holder)
     run_commands(nemesis, "load")
-    for inject_fault in [nemesis.kill_node,
+    for inject_fault in [lambda: nemesis.kill_node(nemesis.failed_node_count),
                          lambda: nemesis.pause_processes("pause_group", cluster.controllers)]:
         time.sleep(2)
         end_fault = inject_fault()
@@ -379,4 +458,6 @@ DIRECTED_EPISODES = {episode.__name__: episode for episode in [
     migrate_under_faults, drain_node_without_holder, trim_full_stores, restart_nodes_without_disks,
     serve_from_copied_store, damage_map_pages, kill_clients_with_queued_writes,
     wipe_node_while_degraded, kill_all_nodes_but_one, take_over_during_faults,
-    damage_data_blocks, unassign_during_faults, drain_and_replace_disk, take_over_without_nodes]}
+    damage_data_blocks, unassign_during_faults, drain_and_replace_disk, take_over_without_nodes,
+    cut_off_all_but_too_few_nodes, fail_node_pairs, convert_during_faults,
+    publish_image_during_faults]}

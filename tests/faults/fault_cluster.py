@@ -25,11 +25,12 @@ CORE_CAPACITY_IOPS = 3900  # Only for agents with several cores.
 
 
 class Process:
-    def __init__(self, directory, arguments, ports, group_id):
+    def __init__(self, directory, arguments, endpoints, group_id):
         self.name = directory.name
         self.directory = directory
         self.arguments = arguments
-        self.ports = ports
+        self.addresses = {endpoint.rpartition(":")[0] for endpoint in endpoints}
+        self.ports = [int(endpoint.rpartition(":")[2]) for endpoint in endpoints]
         self.group_id = group_id  # None keeps the caller's.
         self.child = None
         self.log_offset = 0
@@ -86,10 +87,9 @@ def replace_in_config(directory, pattern, replacement):
     path.write_text(re.sub(pattern, replacement, path.read_text()))
 
 
-def list_ports(config):
-    addresses = [table[key] for table in [config, *config.get("shard", [])]
-                 for key in table if key.startswith("listen")]
-    return [int(address.rpartition(":")[2]) for address in addresses]
+def list_endpoints(config):
+    return [table[key].rpartition("//")[2] for table in [config, *config.get("shard", [])]
+            for key in table if key.startswith("listen")]
 
 
 class FaultCluster(DevCluster):
@@ -148,8 +148,8 @@ class FaultCluster(DevCluster):
             process.start()
 
     def add_process(self, directory, arguments):
-        self.processes.append(
-            Process(directory, arguments, list_ports(read_config(directory)), next(self.group_ids)))
+        self.processes.append(Process(
+            directory, arguments, list_endpoints(read_config(directory)), next(self.group_ids)))
 
     def create_host_token(self, host_name):
         scope = f"--host={host_name}" if self.has_assignments else "--role=host"
@@ -190,6 +190,8 @@ class FaultCluster(DevCluster):
         directory = node.directory.with_name(f"copy-of-{node}")
         run_command("cp", "--archive", node.directory, directory)
         replace_in_config(directory, r"(listen = .*):\d+", r"\1:0")
+        # An interface takes only one XDP program.
+        replace_in_config(directory, r"(network = .)xdp", r"\1udp")
         return Process(directory, [KEEL_BINARY, "node", "run", "--config", "config.toml"], [],
                        node.group_id)
 
@@ -216,15 +218,16 @@ class FaultCluster(DevCluster):
             time.sleep(0.2)
         return result.stdout
 
-    def attach_volume(self, name, *flags, host=0):
+    def attach_volume(self, name, *flags, host=0, tenant="default"):
         """Also attaches a snapshot. Repeats each command until it succeeds, and returns the URI."""
         volume_name, is_snapshot, _ = name.partition("@")
         with self.assignment_locks[volume_name]:
             if self.has_assignments:
-                self.repeat_keel("volume", "assign", volume_name, HOST_NAMES[host])
+                self.repeat_keel("volume", "assign", volume_name, HOST_NAMES[host],
+                                 f"--tenant={tenant}")
             command = ["snapshot", "attach"] if is_snapshot else [
                 "volume", "attach", *self.reconnect_flags]
-            return self.repeat_keel(*command, name, *flags, host=host).strip()
+            return self.repeat_keel(*command, name, f"--tenant={tenant}", *flags, host=host).strip()
 
     def list_uris(self, first_agent_uri):
         """Returns a volume's URI on each host."""

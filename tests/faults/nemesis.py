@@ -83,16 +83,25 @@ class Nemesis:
             self.run_loss()
         else:
             self.run_restore()
-        self.is_healthy = False
-        for command in self.commands:
-            command.result()
-        self.commands.clear()
+        self.finish_commands()
         self.check_progress()
         # Mostly, the next episode begins while the cluster still recovers.
         if kind in ("directed", "loss", "restore") or self.generator.random() < 0.2:
             self.wait_until_healthy()
             run_recorder_command(self.volumes, "scan")
         self.counts["episode_count"] += 1
+
+    def finish_commands(self):
+        self.is_healthy = False
+        for command in self.commands:
+            command.result()
+        self.commands.clear()
+
+    def finish_phase(self):
+        """Lets a directed episode begin its next faults in a healthy cluster, on any target."""
+        self.finish_commands()
+        self.wait_until_healthy()
+        self.busy_targets.clear()
 
     def run_single_fault(self):
         self.wait_until_healthy()
@@ -243,8 +252,8 @@ class Nemesis:
             process.pause()
         return lambda: apply_to_processes("resume", processes)
 
-    def kill_node(self):
-        return self.kill_processes("kill_node", self.choose_targets(self.cluster.nodes))
+    def kill_node(self, count=1):
+        return self.kill_processes("kill_node", self.choose_targets(self.cluster.nodes, count))
 
     def pause_node(self):
         return self.pause_processes("pause_node", self.choose_targets(self.cluster.nodes))

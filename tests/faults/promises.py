@@ -11,9 +11,14 @@ REQUEST_SECONDS_MAX = 60
 class Promise(enum.Enum):
     """Each value is a statement, followed by the counts that show how often it was checked."""
 
-    TWO_NODES = ("P1: one node alone acknowledges no write", "outage_write_count")
+    TWO_NODES = ("P1: fewer nodes than a volume has copies acknowledge no write",
+                 "outage_write_count")
     DURABILITY = ("P1: an acknowledged write survives the crash, partition or loss of a node",
                   "write_count", "fault_count", "scanned_sector_count")
+    NODE_PAIRS = ("P1: with three copies, I/O continues and nothing is lost while two nodes fail",
+                  "kill_pair_count", "pause_pair_count", "isolate_pair_count", "wipe_pair_count")
+    CONVERSIONS = ("A conversion between two and three copies survives faults, and serves I/O",
+                   "conversion_count")
     LATEST_READ = ("P2: a read returns the latest acknowledged write", "read_count")
     FENCING = ("P2: a write under a stale lease is neither acknowledged nor read",
                "attach_count", "fenced_write_count")
@@ -31,6 +36,9 @@ class Promise(enum.Enum):
               "group_check_count")
     BACKUPS = ("A complete backup restores its volumes' state at one instant, whatever is deleted",
                "restore_check_count", "backup_deletion_count", "backup_fault_count")
+    IMAGES = ("Each tenant's clone of an image has its data and only the clone's own writes, also "
+              "after the image's deletion", "publication_count", "image_clone_check_count")
+    HELPERS = ("A volume on several cores keeps these promises too", "helper_episode_count")
     COPIES = ("A snapshot never changes, and a clone only by its own writes", "copy_check_count")
     FAILOVER = ("Every stripe serves I/O while one node is away", "failover_check_count")
     CONFINED_DAMAGE = ("P1: a corrupt data block or map page is repaired, and costs no store",

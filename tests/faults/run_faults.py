@@ -54,10 +54,12 @@ def parse_options():
                              "and MinIO")
     parser.add_argument("--store-size", help="the limit of each store")
     parser.add_argument("--media", choices=["file", "ram"], default="file")
-    parser.add_argument("--network", choices=["udp", "xdp"],
-                        help="xdp needs root, and excludes --partitions")
+    parser.add_argument("--network", choices=["udp", "xdp"], help="xdp needs root")
     parser.add_argument("--copies", type=int, choices=[2, 3],
                         help="with 3, nodes fail and lose their data in pairs")
+    parser.add_argument("--disjoint-pairs", action="store_true",
+                        help="with three copies, the final scans stop each node once, and not "
+                             "each pair")
     parser.add_argument("--nodes", type=int, default=5, help="at least 4, or 6 with three copies")
     parser.add_argument("--cores-per-node", type=int, default=1)
     parser.add_argument("--agent-cores", type=int, metavar="COUNT",
@@ -72,8 +74,6 @@ def parse_options():
     parser.add_argument("--snapshot-interval", type=float, default=0.5, metavar="SECONDS",
                         help="mean pause between the snapshot and clone operations of each volume")
     options = parser.parse_args()
-    if options.network == "xdp" and options.partitions:
-        parser.error("--partitions cannot filter the packets of --network=xdp")
     options.failed_node_count = (options.copies or 2) - 1
     return options
 
@@ -112,10 +112,12 @@ def run_episodes(nemesis, workloads, options):
         result.result()
 
 
-def read_without_each_node(cluster, volumes, workloads, failed_node_count):
-    """Every sector must be readable whichever `failed_node_count` nodes are down."""
+def read_without_each_node(cluster, volumes, workloads, options):
+    """Every sector must be readable whichever `options.failed_node_count` nodes are down."""
     run_recorder_command(volumes, "idle")
-    for nodes in itertools.combinations(cluster.nodes, failed_node_count):
+    count = options.failed_node_count
+    for nodes in (zip(*(cluster.nodes[index::count] for index in range(count)))
+                  if options.disjoint_pairs else itertools.combinations(cluster.nodes, count)):
         cluster.wait_until_healthy()
         log_event("read everything without", *nodes)
         for node in nodes:
@@ -171,7 +173,7 @@ def run_faults(options, exit_stack):
             run_episodes(nemesis, workloads, options)
             if nemesis.counts["damaged_page_count"] or nemesis.counts["damaged_block_count"]:
                 scrub_damaged_node(cluster)
-            read_without_each_node(cluster, volumes, workloads, options.failed_node_count)
+            read_without_each_node(cluster, volumes, workloads, options)
             for volume in volumes:
                 volume.stop_recorder()
             stop_cluster(cluster)

@@ -31,9 +31,10 @@ from promises import Promise, Violation
 from record_load import Load
 from workload import SCRIPT_DIRECTORY, start_child
 
-NODE_COUNT = 3
 STRIPE_COUNT = 6
 SHARD_IOPS = 6000
+# Admission would book a larger store's map misses, and so less than SHARD_IOPS.
+STORE_SIZE = 'size = "1GiB"\n'
 PROFILE = """[profile]
 read_latency = "2ms"
 write_latency = "2ms"
@@ -86,6 +87,7 @@ class LoadRun:
         self.cluster = cluster
         self.options = options
         self.counts = {}
+        self.failed_nodes = range(options.copies - 1)
         self.figures = {}
         self.violations = []
         self.records = {}  # Of the last phase, by volume name.
@@ -95,7 +97,8 @@ class LoadRun:
         """Writes all of it, because a read of an unwritten block touches no device."""
         name = f"{name}-{interface}"
         self.cluster.create_volume(name, size_bytes, tier="slowed", stripes=STRIPE_COUNT,
-                                   reservation_iops=reservation_iops, **options)
+                                   reservation_iops=reservation_iops, copies=self.options.copies,
+                                   **options)
         uri = self.cluster.attach_volume(name)
         CheckedDisk(uri).fill_volume()
         if interface == "native":
@@ -190,7 +193,7 @@ class LoadRun:
                 for iops, bandwidth in self.capped.values())):
             time.sleep(2)
             for command in "pause", "resume":
-                for node_index in range(NODE_COUNT):
+                for node_index in range(self.options.node_count):
                     self.cluster.run_dev(command, node_index)
                 time.sleep(0.3)
         for iops, bandwidth in self.capped.values():
@@ -247,12 +250,14 @@ class LoadRun:
                  for volume in volumes] for volumes in groups)):
             time.sleep(8)
             kill_time = time.monotonic()
-            self.cluster.run_dev("kill", 0)
+            for node_index in self.failed_nodes:
+                self.cluster.run_dev("kill", node_index)
             failover_time = time.monotonic() + FAILOVER_SECONDS
-        self.cluster.run_dev("start", 0)
+        for node_index in self.failed_nodes:
+            self.cluster.run_dev("start", node_index)
         for count_name, condition, excused_period in [
                 ("reserved_window_count", "all nodes", (kill_time, math.inf)),
-                ("degraded_window_count", "a node down", (0, failover_time))]:
+                ("degraded_window_count", "nodes down", (0, failover_time))]:
             figures = [check_load.check_reservation(
                 self.records[volume.name], volume.reservation_iops, [excused_period])
                 for volumes in groups for volume in volumes]
@@ -287,7 +292,8 @@ class LoadRun:
                        samples, RECOVERY_RESERVATION_SHARE * SHARD_IOPS))
 
     def check_overload_during_rebuild(self):
-        self.cluster.wipe_node("node-0")
+        for node_index in self.failed_nodes:
+            self.cluster.wipe_node(f"node-{node_index}")
         with self.run_phase("overload_during_rebuild", 36, *self.list_victim_loads(0.3),
                             *self.list_aggressor_loads(0.3)):
             pass
@@ -301,16 +307,16 @@ class LoadRun:
         return {"violations": self.violations, **self.counts, "figures": self.figures}
 
 
-def start_cluster(cluster, qos_algorithm):
+def start_cluster(cluster, options):
     cluster.run_dev("up", "--media=ram", "--device-profile=nvme", "--polling=block",
-                    f"--nodes={NODE_COUNT}", "--capacity-iops-min=0",
-                    f"--qos-algorithm={qos_algorithm}")
+                    f"--nodes={options.node_count}", "--capacity-iops-min=0",
+                    f"--qos-algorithm={options.qos_algorithm}", f"--network={options.network}")
     cluster.reconfigure_process("controller-0", last_lines=TIER)
-    for node_index in range(NODE_COUNT):
-        cluster.reconfigure_process(f"node-{node_index}", last_lines=PROFILE)
+    for node_index in range(options.node_count):
+        cluster.reconfigure_process(f"node-{node_index}", last_lines=STORE_SIZE + PROFILE)
     cluster.run_keel("cluster", "recovery", "--limit-min=0")  # `keel dev` raises the default.
     capacity_iops = cluster.query_json("cluster", "status")["capacity_iops"]
-    assert capacity_iops == NODE_COUNT * SHARD_IOPS, f"the shards report {capacity_iops=}"
+    assert capacity_iops == options.node_count * SHARD_IOPS, f"the shards report {capacity_iops=}"
 
 
 def main():
@@ -322,13 +328,17 @@ def main():
                         help="runs only this one of %(choices)s; may be repeated")
     parser.add_argument("--qos-algorithm", default="keel",
                         help="a weaker scheduler, such as fifo, shows that the checks can fail")
+    parser.add_argument("--network", choices=["udp", "xdp"], default="udp", help="xdp needs root")
+    parser.add_argument("--copies", type=int, choices=[2, 3], default=2,
+                        help="3 takes five nodes in place of three, and they fail in pairs")
     options = parser.parse_args()
+    options.node_count = 2 * options.copies - 1
     options.directory = options.directory.resolve()
     options.directory.mkdir(parents=True)
     cluster = DevCluster(options.directory / "cluster")
     with contextlib.ExitStack() as stack:
         stack.callback(cluster.run_dev, "down", "--delete")
-        start_cluster(cluster, options.qos_algorithm)
+        start_cluster(cluster, options)
         result = LoadRun(cluster, options).run_checks()
     (options.directory / "result.json").write_text(json.dumps(result))
     print(json.dumps(result))

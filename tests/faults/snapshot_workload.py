@@ -26,6 +26,7 @@ class Copy:
     expected_data: bytearray | None
     snapshot_id: int | None
     precedes_rollback: bool = False
+    tenant: str = "default"
 
     @property
     def kind(self):
@@ -34,6 +35,8 @@ class Copy:
 
 class SnapshotWorkload:
     """Each operation repeats its commands until they succeed, so it outlasts any fault."""
+
+    contents_promise = Promise.COPIES
 
     def __init__(self, cluster, volume, seed):
         self.cluster = cluster
@@ -156,15 +159,16 @@ class SnapshotWorkload:
             copy.name = new_name + copy.name.removeprefix(name)
 
     def detach_copy(self, copy):
-        self.cluster.repeat_keel(copy.kind, "detach", copy.name, host=copy.host,
-                                 final_error="is not attached")
+        self.cluster.repeat_keel(copy.kind, "detach", copy.name, f"--tenant={copy.tenant}",
+                                 host=copy.host, final_error="is not attached")
 
     def delete_copy(self, copy):
         for snapshot in self.list_snapshots(copy):
             self.delete_copy(snapshot)
         self.check_copy(copy)
         self.detach_copy(copy)
-        self.cluster.repeat_keel(copy.kind, "delete", copy.name, final_error="does not exist")
+        self.cluster.repeat_keel(copy.kind, "delete", copy.name, f"--tenant={copy.tenant}",
+                                 final_error="does not exist")
         self.copies.remove(copy)
 
     def run_client(self, copy, format_command):
@@ -174,7 +178,7 @@ class SnapshotWorkload:
         """
         def try_client():
             may_be_disconnected = self.cluster.watch_disconnects()
-            uri = self.cluster.attach_volume(copy.name, host=copy.host)
+            uri = self.cluster.attach_volume(copy.name, host=copy.host, tenant=copy.tenant)
             result = subprocess.run(format_command(uri), capture_output=True,
                                     timeout=TIMEOUT_SECONDS)
             if result.returncode != 0:
@@ -196,7 +200,8 @@ class SnapshotWorkload:
         if data != copy.expected_data:
             image_path.write_bytes(data)
             image_path.with_suffix(".expected").write_bytes(copy.expected_data)
-            raise Violation(Promise.COPIES, f"{copy.name} has wrong contents; see {image_path}")
+            raise Violation(self.contents_promise,
+                            f"{copy.name} has wrong contents; see {image_path}")
         self.check_count += 1
 
     def check_copies(self):
