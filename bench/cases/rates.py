@@ -166,10 +166,11 @@ def measure_caps(cluster: Cluster) -> Iterator[Figure]:
                                "depth": 1},
         "500MiB-1MiB": {"limit_bandwidth": cluster.scale_iops(500 * mebibyte),
                         "request_size": mebibyte, "depth": 16, "working_set": "64MiB"}}
-    # With own_client, the load generator also sees what the client sends.
-    groups = [BACKLOGGED | cap | {"name": name, "workers": cluster.get_workers(1),
+    # With own_client, the load generator also sees what the client sends. The sum of the caps
+    # exceeds what one worker can send.
+    groups = [BACKLOGGED | cap | {"name": name, "workers": 1 + index % (cluster.worker_count - 1),
                                   "own_client": cluster.interface == "native"}
-              for name, cap in caps.items()]
+              for index, (name, cap) in enumerate(caps.items())]
     groups.append(BACKLOGGED | {"name": "400000-depth-1024", "depth": 1024, "working_set": "64MiB",
                                 "limit_iops": cluster.scale_iops(400_000)})
     failover = [{"at": time, "action": action, "node": 0} for time, action in (

@@ -2,7 +2,7 @@
 """Runs bench/main-job with these arguments, and prints the figures of journal/aged-cluster.md.
 
 In the middle of each phase, it asks where a premium volume's time goes. With PERF=1 in the
-environment, it also samples one shard's thread.
+environment, it also samples one shard's thread. Each phase also has the machine's steal time.
 """
 
 import collections
@@ -42,14 +42,21 @@ def sample_shard(directory: str) -> str:
     return ", ".join(f"{key} {share:.0f}%" for key, share in shares.items())
 
 
+def read_steal_seconds() -> float:
+    with open("/proc/stat", encoding="ascii") as file:
+        return int(file.readline().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 def main() -> None:
     notes = {}
+    steal_seconds = []  # At each line of the progress log.
     with tempfile.TemporaryFile() as output, subprocess.Popen(
             ["bench/main-job", "--json", *sys.argv[1:]], stdout=output, stderr=subprocess.PIPE,
             text=True) as job:
         line = ""
         for line in job.stderr or []:
             print(line, end="", file=sys.stderr, flush=True)
+            steal_seconds.append((line.partition("] ")[2].strip(), read_steal_seconds()))
             if match := re.search(r"phase ((?:alone|contended)\S+)", line):
                 time.sleep(4)
                 directory, = glob.glob(f"{tempfile.gettempdir()}/keel-bench-*")
@@ -62,6 +69,8 @@ def main() -> None:
         report = json.load(output)["report"]
     print("GiB", report.get("shard_used_gib"), "checked", report["checked_block_count"],
           "errors", report["error_count"])
+    step_steal = {name: end - start
+                  for (name, start), (_, end) in zip(steal_seconds, steal_seconds[1:])}
     for phase in report["phases"]:
         pool = max(phase["worst_read_pool"], phase["worst_write_pool"],
                    key=lambda pool: float(pool["budget_ratio"]))
@@ -71,6 +80,7 @@ def main() -> None:
               f"MiB/s {phase['total']['bytes_per_second'] / 2**20:.0f}, premium reads",
               *(round(latency[f"{key}_us"]) for key in ("p50", "p99", "max")),
               f"late {phase['generator_lateness']['p99_us']:.0f}",
+              f"steal {step_steal['phase ' + phase['name']]:.1f} s",
               *phase.get("stores", {}).values(), "|", notes.get(phase["name"]))
 
 
