@@ -74,7 +74,8 @@ The first version of the simulated test compared the clocks of two hosts, and me
   a capability that the shard has seen since its start, all replicas of that stripe index count as its relatives.
 - Each clone gets its own copy of a repaired block now, instead of when the scrubber reaches it.
 - On a bad sector, relatives keep one good copy for 30 s longer than the finder. A slow sector that recovers is noticed up to 7.5 s later, or [2 minutes](slow-bad-sectors-saturate-the-device.md) once its error is final.
-- A repair reads the gaps that were closed, also unwritten ones, within the recovery budget.
+- A repair reads the data in the gaps that were closed, within the recovery budget. At first it also read their unwritten blocks, 16 at a time. Seed 38786 with three copies
+  closed a gap of terabytes, and an empty witness then kept its stripe degraded for hours. After a batch without data, a repair now lists each layer to find the next block.
 - Each request that finds new damage makes two passes over the store's members.
 - A node's record grows with its corrupt members, by up to 16,384 identifiers.
 

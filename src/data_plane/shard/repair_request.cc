@@ -23,6 +23,7 @@ std::vector<std::uint64_t> select_batch(const BlockRanges& ranges, std::uint64_t
 void RepairRequest::advance() {
   if (has_pending_operation()) return;
   if (step_ == Step::kSelecting) return select_blocks();
+  if (step_ == Step::kSkipping) return continue_skip();
   if (step_ == Step::kChecking) collect_damaged_extents();
   if (!continue_copy()) return;
   if (lost_range_ && checked_end_ < lost_range_->end_block) return start_check();
@@ -34,10 +35,11 @@ void RepairRequest::advance() {
 void RepairRequest::select_blocks() {
   const DamageTable& table = get_context().members.get_damage_table();
   const DamageTable::Damage& damage = table.get_damage(get_member_id());
-  if (!lost_range_) batch_ = select_batch(damage.corrupt, batch_.empty() ? 0 : batch_.back() + 1);
+  if (!lost_range_) batch_ = select_batch(damage.corrupt, next_block_);
   if (batch_.empty())
     lost_range_ = damage.lost.find_range(lost_range_ ? lost_range_->end_block : 0);
   unrepaired_block_count_ = 0;
+  has_stored_block_ = false;
   damaged_ranges_ = {};
   report_number_ = damage.report_number;
   const store::MemberStore& store = get_member().get_store();
@@ -92,6 +94,7 @@ void RepairRequest::collect_damaged_extents() {
   }
   for (std::size_t index = 0; index < batch_.size(); ++index) {
     const BlockInfo& block = local_read_.get_operation().blocks[index];
+    has_stored_block_ |= block.state != BlockState::kZero;
     if (block.state == BlockState::kCorrupt) {
       damaged_extents_.push_back({block.sequence, batch_[index], 1});
     }
@@ -115,11 +118,48 @@ void RepairRequest::collect_damaged_extents() {
       std::min(layer_, get_successor(get_member().get_store().get_state().settled_through));
 }
 
-void RepairRequest::finish_layer() {
+std::optional<Sequence> RepairRequest::find_older_layer() {
   const store::MemberStore& store = get_member().get_store();
   const std::size_t index = store.find_layer_index(layer_);
-  if (index > 0) return start_layer(store.describe_snapshot(index - 1).sequence);
+  if (index == 0) return std::nullopt;
+  return store.describe_snapshot(index - 1).sequence;
+}
+
+void RepairRequest::finish_layer() {
+  if (const std::optional<Sequence> layer = find_older_layer()) return start_layer(*layer);
   complete_check();
+  if (lost_range_) return select_blocks();
+  next_block_ = batch_.back() + 1;
+  const std::optional<BlockRange> range = get_context()
+                                              .members.get_damage_table()
+                                              .get_damage(get_member_id())
+                                              .corrupt.find_range(next_block_);
+  if (has_stored_block_ || !range || range->first_block != next_block_) return select_blocks();
+  skip_end_ = range->end_block;
+  start_skip(kLiveLayer);
+}
+
+void RepairRequest::start_skip(Sequence layer) {
+  step_ = Step::kSkipping;
+  store::ListOperation& list = local_list_.get_operation();
+  list.layer = layer_ = layer;
+  list.first_block = next_block_;
+  list.end_block = skip_end_;
+  local_list_.start(session_->member, get_flow());
+}
+
+void RepairRequest::continue_skip() {
+  const store::ListOperation& list = local_list_.get_operation();
+  const auto stored = std::ranges::find_if(
+      list.extents, [](const Extent& extent) { return extent.kind != ExtentKind::kTrim; });
+  skip_end_ = stored == list.extents.end() ? list.next_block : stored->first_block;
+  if (skip_end_ == next_block_) return select_blocks();
+  if (const std::optional<Sequence> layer = find_older_layer()) return start_skip(*layer);
+  if (report_number_) {
+    get_context().members.get_damage_table().complete_check(
+        get_member_id(), DamageKind::kCorrupt, {next_block_, skip_end_}, {}, *report_number_);
+  }
+  next_block_ = skip_end_;
   select_blocks();
 }
 

@@ -26,7 +26,7 @@ class RepairRequest : public PullRequest {
         local_list_(session.context, timer_, Finder::kRepair) {}
 
  private:
-  enum class Step : std::uint8_t { kSelecting, kChecking, kCopying };
+  enum class Step : std::uint8_t { kSelecting, kChecking, kCopying, kSkipping };
 
   void advance() override;
   bool has_pending_operation() const override {
@@ -50,6 +50,12 @@ class RepairRequest : public PullRequest {
   void finish_layer();
   // Removes the selected blocks from the DamageTable, except those that are still damaged.
   void complete_check();
+  // Returns the layer that precedes layer_, if any.
+  std::optional<Sequence> find_older_layer();
+
+  // The DamageTable may have closed a gap of terabytes, which these two cross by listing it.
+  void start_skip(Sequence layer);
+  void continue_skip();
   MemberId get_member_id() { return get_member().get_store().get_record().member_id; }
 
   wire::ListRequest make_list_request() const;
@@ -58,6 +64,9 @@ class RepairRequest : public PullRequest {
 
   Step step_ = Step::kSelecting;
   std::vector<std::uint64_t> batch_;
+  std::uint64_t next_block_ = 0;   // The corrupt ranges below it have been checked.
+  bool has_stored_block_ = false;  // Whether a layer so far has any block of batch_.
+  std::uint64_t skip_end_ = 0;     // No layer so far has a block from next_block_ up to this one.
   std::optional<BlockRange> lost_range_;
   std::uint64_t unrepaired_block_count_ = 0;  // Of the selected blocks, in all layers so far.
   BlockRanges damaged_ranges_;                // Those of them that were damaged in any layer.

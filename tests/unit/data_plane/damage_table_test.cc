@@ -177,6 +177,34 @@ TEST_F(KnownDamageTest, RestartWithAFullListForgetsNoBlock) {
   expect_repair(kLargeBlockCount);
 }
 
+// Reading every block of the range would take hours.
+TEST_F(KnownDamageTest, RepairSkipsOnlyTheBlocksThatNoLayerHas) {
+  constexpr std::uint64_t kSnapshotOffset = 400 << 20;
+  client_.run(Operation::kWrite, kSnapshotOffset, kBlockBytes, 1);
+  wire::Lease lease = TestCluster::make_lease(1);
+  lease.stripes.front().last_snapshot_id = SnapshotId{1};
+  lease.stripes.front().is_snapshot_pending = true;
+  client_.get_volume().update_grants(lease.stripes);
+  cluster_.loop.run_for(1s);
+  client_.run(Operation::kTrim, kSnapshotOffset, kBlockBytes);
+  for (const std::uint64_t offset : {100 << 20, 900 << 20})
+    client_.run(Operation::kWrite, offset, kBlockBytes, 1);
+  cluster_.loop.run_for(5s);
+  cluster_.kill_node(1);
+
+  simulation::DiskImage& image = cluster_.images[0];
+  for (const std::uint64_t block : image.list_written_blocks())
+    if (image.has_dense_data(block)) image.flip_bit(block, 0);
+  store::Store& store = *cluster_.get_node(0).store;
+  DamageTable table{store};
+  table.report_range(store.list_members().at(0)->get_record().member_id, DamageKind::kCorrupt,
+                     {0, kStripeBlockCountMax});
+  table.save_ranges();
+  restart_node();
+  ASSERT_TRUE(is_reported());
+  expect_repair(3);
+}
+
 TEST_F(KnownDamageTest, SurveyThatHasPassedTheMemberKeepsItsSavedDamage) {
   client_.run(Operation::kWrite, 0, kBlockBytes, 1);
   cluster_.loop.run_for(5s);
