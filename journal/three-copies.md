@@ -49,6 +49,7 @@ lost it and the third is absent.
 
 A first version dropped an unreadable write as soon as too few members could have it. With four promises that is wrong if one of them has
 lost the write silently, so an absent member is awaited unless all others are confirmed. Reasoning found this, and no seed did.
+That fix settled the write once the absent member was given up, which seed 66042 showed to [lose data](bugs/corrupt-write-of-one-replica.md).
 
 A stripe's record keeps 8 abandoned members, and a ninth replaced the latest. A takeover that needs two then waited for ever, because
 each of its entries replaced the other. That took five takeovers in a row without the same two members, and showed in 2 seeds after the first 39,000

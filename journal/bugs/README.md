@@ -37,6 +37,7 @@ Each entry is named after the first script or test that showed its bug.
 - [The repair of a corrupt map page can fill its store](corrupt-map-page-fills-store.md)
 - [Irreparable members hid another volume's corrupt block](corrupt-member-list-hides-damage.md)
 - [A takeover that could not read a tail never ended](corrupt-tail-block-blocks-takeover.md)
+- [A corrupt write that one of three replicas had received destroyed its blocks](corrupt-write-of-one-replica.md)
 - [A crash during the start dropped the saved vhost-user sessions](crash-during-start-drops-session.md)
 - [A crash just after a handover lost its record](crash-forgets-handover.md)
 - [A volume was confirmed before any backup had its key](creation-precedes-backup.md)

@@ -38,6 +38,7 @@ bool BlockRepair::advance_round() {
   }
 
   is_running_ = false;
+  group_.schedule_step(now);  // A view change may have waited for the round.
   if (is_exhaustive_) last_exhaustive_round_ = started_round_count_;
   if (has_corrupt_member()) {
     next_round_time_ = now + 1ms + round_backoff_.draw_delay(group_.get_random());

@@ -376,6 +376,10 @@ void Holder::check_view() {
   const QuorumDefects defects = group_.count_defects(group_.get_quorum());
   const QuorumDefects best_defects = group_.count_defects(*best);
   const bool is_view_broken = state_ == State::kViewBroken || state_ == State::kViewChangeFailed;
+  // A new view would make the members refuse the round's request, and no round would ever succeed.
+  if (state_ == State::kViewChangeFailed && is_sync_refused_ && best_defects.stale_count > 0 &&
+      recovery_.awaits_repair(*best))
+    return;
   if (is_view_broken || justifies_failover(defects, best_defects)) {
     if (!is_view_broken && suspects_network(group_, *best)) return;
     if (postpone_idle_failover(idle_failover_time)) return;

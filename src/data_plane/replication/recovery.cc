@@ -287,6 +287,11 @@ void Recovery::abandon_sync() {
   ++sync_request_id_;
 }
 
+bool Recovery::awaits_repair(Quorum quorum) const {
+  return repair_.is_running() && corrupt_block_ != wire::kNoBlock &&
+         !repair_.is_exhausted(corruption_round_) && quorum.contains(source_slot_);
+}
+
 void Recovery::handle_failover() {
   const TimePoint now = group_.get_time();
   rejoin_delay_ =

@@ -19,6 +19,8 @@ class Recovery {
   std::optional<Quorum> restore_redundancy();
   // Abandons the sync in progress, after a change of the view or the membership.
   void abandon_sync();
+  // Whether a sync within `quorum` would fail until the running round of repair has ended.
+  bool awaits_repair(Quorum quorum) const;
   void handle_accepted_view() { swap_sequence_min_ = group_.get_settled_through(); }
   void handle_failover();
   void handle_reset(const MemberLink& link);

@@ -91,7 +91,7 @@ SlotSet Takeover::get_trusted_slots() const {
 }
 
 // The report names one absent member at a time.
-bool Takeover::request_abandonment() {
+bool Takeover::request_abandonment(Sequence adopted_sequence_max) {
   const LeaseEpoch lease_epoch = group_.get_grant().capability.lease_epoch;
   awaited_member_.reset();
   const SlotSet awaited_slots =
@@ -101,8 +101,10 @@ bool Takeover::request_abandonment() {
       });
   if (awaited_slots.empty()) return true;
   const History history = choose_history();
+  const Sequence last_sequence =
+      history.tail.empty() ? history.settled_through : history.tail.back().sequence;
   awaited_member_ = {group_.get_link(awaited_slots.front()).member_id, lease_epoch,
-                     history.tail.empty() ? history.settled_through : history.tail.back().sequence};
+                     std::min(last_sequence, adopted_sequence_max)};
   return false;
 }
 
@@ -180,12 +182,17 @@ Takeover::TailStep Takeover::request_tail_write(const Extent& extent) {
     return !source->is_healthy() && is_dispensable ? TailStep::kRestart : TailStep::kWait;
   }
   // A write that no majority can have was never acknowledged, nor were later ones. While a member
-  // is absent, an unconfirmed one may be the third that has had it.
+  // is absent, an unconfirmed one may be the third that has had it, so the absent one is awaited.
   const std::uint32_t copy_count = group_.get_layout().get_copy_count();
   const SlotSet absent_slots = get_absent_slots();
-  if (unreadable_view_ids.size() + absent_slots.size() < copy_count &&
-      (absent_slots.empty() || get_trusted_slots() == get_promised_slots()))
-    return TailStep::kDrop;
+  if (unreadable_view_ids.size() + absent_slots.size() < copy_count) {
+    if (absent_slots.empty() || get_trusted_slots() == get_promised_slots()) return TailStep::kDrop;
+    // Settling it would destroy the blocks' acknowledged data after only two faults.
+    if (!group_.get_grant().may_have_two_copies) {
+      return request_abandonment(Sequence{to_integer(extent.sequence) - 1}) ? TailStep::kDrop
+                                                                            : TailStep::kRestart;
+    }
+  }
   const bool is_stored_by_quorum = std::ranges::any_of(unreadable_view_ids, [&](ViewId view_id) {
     return std::ranges::count(unreadable_view_ids, view_id) >= copy_count;
   });

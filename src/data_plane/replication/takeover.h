@@ -68,7 +68,7 @@ class Takeover {
   bool can_trust_promises(SlotSet slots) const;
   // Returns whether the controller has allowed this takeover to continue without the absent
   // members.
-  bool request_abandonment();
+  bool request_abandonment(Sequence adopted_sequence_max = Sequence{UINT64_MAX});
   History choose_history() const;
   // Returns whether every write of the history has been read.
   bool read_tail(History& history);

@@ -38,6 +38,21 @@ class ThreeCopiesTest : public ScriptFixture {
     return x2;
   }
 
+  // Corrupts the data that the members in `slots` store during `action`.
+  void corrupt_new_blocks(SlotSet slots, const std::function<void()>& action) {
+    std::map<SimulatedNode*, std::vector<std::uint64_t>> old_blocks;
+    for (const std::uint32_t slot : slots)
+      old_blocks[&get_slot_node(slot)] = get_slot_node(slot).get_image().list_written_blocks();
+    action();
+    for (const auto& [node, blocks] : old_blocks) {
+      node->record_bit_rot();
+      DiskImage& image = node->get_image();
+      for (const std::uint64_t block : image.list_written_blocks())
+        if (image.has_dense_data(block) && std::ranges::count(blocks, block) == 0)
+          image.flip_bit(block, 0);
+    }
+  }
+
   LeaseSession& first_ = attach(h1_);
   const ContentId x1_ = write(first_, kX);
 };
@@ -123,6 +138,38 @@ TEST_F(ThreeCopiesTest, TakeoverWaitsUntilBothAbsentMembersAreGivenUp) {
   EXPECT_FALSE(outcome->has_value());
   cluster_.set_node_state(third_replica, api::NodeState::kRemoved);
   EXPECT_EQ(wait_for_outcome(outcome).content_id, x1_);
+}
+
+TEST_F(ThreeCopiesTest, CorruptWriteThatOneReplicaReceivedIsDroppedOnceAnotherIsGivenUp) {
+  corrupt_new_blocks({0}, [&] {
+    crash_slots({1, 2, 3, 4});
+    start_request(first_, Operation::kWrite, kX);
+    cluster_.run_for(10ms);
+    h1_.crash(CrashKind::kPowerLoss);
+  });
+  start_slots({2, 3, 4});
+  const PendingOutcome outcome = start_request(start_attach(h2_), Operation::kRead, kX);
+  cluster_.run_for(10s);
+  EXPECT_FALSE(outcome->has_value());
+  cluster_.set_node_state(b_, api::NodeState::kRemoved);
+  EXPECT_EQ(wait_for_outcome(outcome).content_id, x1_);
+}
+
+// A round of repair takes longer than a view change whose sync fails.
+TEST_F(ThreeCopiesTest, WitnessSyncsFromAReplicaWithAnIrreparableBlockOverALongLink) {
+  corrupt_new_blocks({0, 1, 2}, [&] {
+    write(first_, kY);
+    h1_.crash(CrashKind::kPowerLoss);
+  });
+  b_.crash(CrashKind::kKill);
+  b_.wipe_disk();
+  b_.start();
+  for (const std::uint32_t slot : {0, 2})
+    context_.network.set_host_link(get_slot_node(slot).get_host(), {.delay = 15ms});
+  LeaseSession& second = attach(h2_);
+  EXPECT_EQ(read(second, kX), x1_);
+  const ContentId y2 = write(second, kY);
+  EXPECT_EQ(read(second, kY), y2);
 }
 
 TEST_F(ThreeCopiesTest, SalvageOfAStaleReplicaKeepsTheWritesOfTheSurvivingWitness) {
