@@ -43,6 +43,12 @@ That does not cover a host that returns from a partition, reconnects, and repeat
 Binding an attachment to its first host would, but then a dead machine needs a detach. Instead the agent keeps a
 durable list of an attachment's hosts, and admits only the latest or a new one.
 
+An earlier host's Connect was first refused. Linux then held its I/O for ever, because only a command's status can fail a request of a
+controller that reconnects without a time limit. Such a host now gets a fenced controller of its own, which answers admin commands and denies all I/O.
+Its ID is from 0x8000, so `keel volume map` recognizes it in sysfs without a read, which could wait for the cluster. Its connections have their own limit, and do
+not keep a volume from being detached. The price: two controllers of one machine with different host NQNs form one device, whose requests can then take the fenced path.
+A controller without a namespace was rejected, because Linux would remove the device, and a read of a removed device returns no bytes instead of an error.
+
 The controller claims that its subsystem has several controllers. Without that, each reconnection uses one of a request's five
 retries, so an outage of the cluster that outlasts five timeouts would end in an error. The price is that Linux
 merges controllers with the same NQN into one device, so that a fenced mount's requests could flow into the next

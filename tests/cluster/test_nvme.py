@@ -220,28 +220,27 @@ def test_public_address_serves_other_machines_but_no_other_local_user(exit_stack
             assert host.read(0) == (SUCCESS, FIRST_DATA)
 
 
-def test_replaced_host_cannot_write_or_return_even_after_a_restart(cluster):
+def test_replaced_host_gets_errors_even_after_a_restart(cluster):
+    def check_fencing(current_host):
+        with Host(target) as replaced_host:
+            assert replaced_host.write(0, FIRST_DATA) == OPERATION_DENIED
+            assert replaced_host.read(0) == (OPERATION_DENIED, b"")
+            assert current_host.read(0) == (SUCCESS, SECOND_DATA)
+
     target = attach_volume(cluster)
     with Host(target) as first_host, Host(target, SECOND_HOST) as second_host:
         assert second_host.write(0, SECOND_DATA) == SUCCESS
         with pytest.raises(ConnectionError):
             first_host.write(0, FIRST_DATA)
-        assert get_refusal_status(target) == INVALID_CONNECT_PARAMETER
-        assert second_host.read(0) == (SUCCESS, SECOND_DATA)
+        check_fencing(second_host)
     restart_agent(cluster)
-    assert get_refusal_status(target) == INVALID_CONNECT_PARAMETER
-    Host(target, SECOND_HOST).__exit__()
+    with Host(target) as replaced_host:
+        assert replaced_host.write(0, FIRST_DATA) == OPERATION_DENIED
+    with Host(target, SECOND_HOST) as second_host:
+        check_fencing(second_host)
     cluster.detach_volume("disk")
     with Host(attach_volume(cluster)) as first_host:
         assert first_host.read(0) == (SUCCESS, SECOND_DATA)
-
-
-@pytest.mark.xfail(reason="its Connect is refused, so Linux holds its I/O and keeps reconnecting",
-                   raises=ConnectError, strict=True)
-def test_replaced_host_gets_errors(cluster):
-    target = attach_volume(cluster)
-    with Host(target), Host(target, SECOND_HOST), Host(target) as replaced_host:
-        assert replaced_host.read(0) == (OPERATION_DENIED, b"")
 
 
 @with_and_without_helpers

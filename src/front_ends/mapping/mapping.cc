@@ -18,7 +18,13 @@ DevicePaths connect_attachment(const agent::AttachmentInfo& attachment, bool is_
                 "another NVMe host is connected to the volume through this agent; disconnect it, "
                 "or use --force to replace it");
   }
-  is_connected ? wait_for_connection(public_nqn) : connect_controller(address);
+  if (!is_connected) connect_controller(address);
+  if (const KernelController controller = wait_for_connection(public_nqn); is_fenced(controller)) {
+    if (!is_connected) delete_controller(controller);
+    throw Error(StatusCode::kConflict,
+                "another NVMe host has replaced this one in the volume's attachment; run `keel "
+                "volume detach --force`, and map it again");
+  }
   return wait_for_device(public_nqn, attachment.serial_number);
 }
 

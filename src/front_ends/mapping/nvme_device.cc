@@ -1,6 +1,7 @@
 #include "front_ends/mapping/nvme_device.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <systemd/sd-id128.h>
@@ -105,22 +106,27 @@ void connect_controller(const nvme::Address& address) {
       "connect to the agent (see dmesg and the agent's log) through");
 }
 
-void wait_for_connection(const std::string& public_nqn) {
-  const auto is_live = [&](const KernelController& controller) {
-    return controller.public_nqn == public_nqn &&
-           read_attribute(controller.directory / "state") == "live";
-  };
+KernelController wait_for_connection(const std::string& public_nqn) {
   const TimePoint deadline = BootClock::now() + kReconnectionTimeout;
-  while (std::ranges::none_of(list_kernel_controllers(), is_live)) {
-    if (BootClock::now() >= deadline) {
-      throw Error(StatusCode::kUnavailable,
-                  fmt::format("the volume's device has not reconnected to the agent within {} s; "
-                              "if the agent's log says that another host has replaced this one, "
-                              "run `keel volume detach --force`, and map it again",
-                              kReconnectionTimeout / 1s));
+  while (BootClock::now() < deadline) {
+    for (const KernelController& controller : list_kernel_controllers()) {
+      if (controller.public_nqn == public_nqn &&
+          read_attribute(controller.directory / "state") == "live") {
+        return controller;
+      }
     }
     std::this_thread::sleep_for(kDevicePollInterval);
   }
+  throw Error(StatusCode::kUnavailable,
+              fmt::format("the volume's device has not reconnected to the agent within {} s; see "
+                          "dmesg and the agent's log",
+                          kReconnectionTimeout / 1s));
+}
+
+bool is_fenced(const KernelController& controller) {
+  int id = 0;
+  return absl::SimpleAtoi(read_attribute(controller.directory / "cntlid"), &id) &&
+         id >= nvme::kFencedControllerIdMin;
 }
 
 void delete_controller(const KernelController& controller) {

@@ -27,8 +27,10 @@ std::vector<std::string> make_connect_arguments(const nvme::Address& address);
 void prepare_initiator();
 // Returns when the controller is live. Unlike `nvme connect`, it shows the secret to nobody.
 void connect_controller(const nvme::Address& address);
-// Returns when an existing controller of the subsystem is live. That of a replaced host never is.
-void wait_for_connection(const std::string& public_nqn);
+// Returns a controller of the subsystem, once one is live.
+KernelController wait_for_connection(const std::string& public_nqn);
+// Whether another host has replaced that of the live `controller`, so that its I/O fails.
+bool is_fenced(const KernelController& controller);
 // Fails the requests that wait for it.
 void delete_controller(const KernelController& controller);
 

@@ -13,6 +13,8 @@
 namespace keel::nvme {
 
 inline constexpr std::string_view kModelName = "Keel";
+// A replaced host's controller has at least this ID, which Linux shows in sysfs.
+inline constexpr std::uint16_t kFencedControllerIdMin = 0x8000;
 
 // Returns a UUID that depends only on `text`, and does not reveal it.
 std::array<std::uint8_t, 16> derive_uuid(std::string_view text);

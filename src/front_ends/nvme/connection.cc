@@ -18,9 +18,10 @@ constexpr std::uint16_t kNoFlowControlHead = 0xffff;
 
 }  // namespace
 
-Connection::Connection(ExportContext& context, std::unique_ptr<io::Socket> socket,
-                       const ConnectRequest& request)
+Connection::Connection(ExportContext& context, std::shared_ptr<Controller> controller,
+                       std::unique_ptr<io::Socket> socket, const ConnectRequest& request)
     : context_(context),
+      controller_(std::move(controller)),
       socket_(std::move(socket)),
       format_(request.format),
       queue_id_(request.queue_id),
@@ -28,7 +29,7 @@ Connection::Connection(ExportContext& context, std::unique_ptr<io::Socket> socke
       has_flow_control_(request.has_flow_control) {
   socket_->set_observer(*this);
   if (queue_id_ == 0) restart_keep_alive_timer();
-  respond(request.command_id, {.result = context.controller->get_id()});
+  respond(request.command_id, {.result = controller_->get_id()});
 }
 
 std::size_t Connection::serve(std::size_t slice_bytes) {
@@ -41,7 +42,7 @@ std::size_t Connection::serve(std::size_t slice_bytes) {
   }
   if (!is_open_) return cost;
   if (queue_id_ == 0) {
-    if (const auto command_id = context_.controller->take_event_request())
+    if (const auto command_id = controller_->take_event_request())
       respond(*command_id, {.result = kNamespaceChangeEvent});
   }
   update_read_interest();
@@ -63,9 +64,7 @@ void Connection::close() {
   output_.splice(output_.end(), replies_);
   while (!output_.empty()) destroy_command(output_.front());
   wake();
-  if (queue_id_ != 0) return;
-  context_.close_io_queues();
-  context_.controller.reset();
+  if (queue_id_ == 0) context_.close_io_queues(*controller_);
 }
 
 void Connection::on_readable() {
@@ -206,7 +205,9 @@ bool Connection::execute_command(const Submission& submission, Bytes data) {
     execute_admin_command(submission);
     return true;
   }
-  const CommandStatus status = validate_io_command(submission, data, context_.volume);
+  const CommandStatus status = controller_->is_fenced()
+                                   ? CommandStatus::kOperationDenied
+                                   : validate_io_command(submission, data, context_.volume);
   if (status != CommandStatus::kSuccess || !needs_submission(submission, data)) {
     // The command may have waited for memory while it was valid.
     context_.flow_control.cancel_reservation(*this);
@@ -228,15 +229,15 @@ bool Connection::terminate(FatalError error) {
 }
 
 void Connection::execute_admin_command(const Submission& submission) {
-  if (const auto response = context_.controller->execute_command(submission))
+  if (const auto response = controller_->execute_command(submission))
     respond(submission.command_id, *response);
-  if (!context_.controller->is_ready()) context_.close_io_queues();
+  if (!controller_->is_ready()) context_.close_io_queues(*controller_);
   restart_keep_alive_timer();
 }
 
 void Connection::restart_keep_alive_timer() {
   keep_alive_timer_.cancel();
-  const Duration timeout = context_.controller->get_keep_alive_timeout();
+  const Duration timeout = controller_->get_keep_alive_timeout();
   TimerQueue& timers = context_.server.get_timers();
   if (timeout > 0s)
     timers.schedule(keep_alive_timer_, timers.get_time() + timeout + kKeepAliveGranularity);

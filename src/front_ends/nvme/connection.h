@@ -3,7 +3,6 @@
 #include <deque>
 #include <functional>
 #include <memory>
-#include <optional>
 
 #include "common/base/object_pool.h"
 #include "front_ends/exports/reply_batch.h"
@@ -22,8 +21,7 @@ struct ExportContext {
   exports::Task& task;  // Serves ready_connections.
   exports::Volume& volume;
   Subsystem subsystem;
-  std::function<void()> close_io_queues;
-  std::optional<Controller> controller;  // That of all open connections.
+  std::function<void(const Controller&)> close_io_queues;
   exports::FlowControl flow_control{server, volume};
   exports::ReplyGate reply_gate{server.get_timers()};
   ObjectPool<Command> commands;
@@ -38,9 +36,8 @@ class Connection : public ListNode<Connection>,
                    private io::SocketObserver,
                    private CommandObserver {
  public:
-  // `context` has the controller that `request` selects.
-  Connection(ExportContext& context, std::unique_ptr<io::Socket> socket,
-             const ConnectRequest& request);
+  Connection(ExportContext& context, std::shared_ptr<Controller> controller,
+             std::unique_ptr<io::Socket> socket, const ConnectRequest& request);
 
   // Sends and receives at most one slice each. Returns the cost of the work, in bytes.
   std::size_t serve(std::size_t slice_bytes);
@@ -50,6 +47,7 @@ class Connection : public ListNode<Connection>,
   // without a reply, and the socket closes after them. An admin queue also ends its association.
   void close();
 
+  const std::shared_ptr<Controller>& get_controller() const { return controller_; }
   std::uint16_t get_queue_id() const { return queue_id_; }
   bool is_open() const { return is_open_; }
   // Whether it is closed and no command refers to it, so that it can be destroyed.
@@ -99,6 +97,7 @@ class Connection : public ListNode<Connection>,
   std::size_t send_slice(std::size_t slice_bytes);
 
   ExportContext& context_;
+  const std::shared_ptr<Controller> controller_;  // Shared by the queues of an association.
   std::unique_ptr<io::Socket> socket_;
   const PduFormat format_;
   const std::uint16_t queue_id_;

@@ -26,6 +26,7 @@ Controller::Controller(const Subsystem& subsystem, std::uint16_t id, const Conne
     : subsystem_(subsystem),
       id_(id),
       host_nqn_(request.host_nqn),
+      is_fenced_(request.is_fenced),
       keep_alive_timeout_(request.keep_alive_timeout),
       logged_size_bytes_(subsystem.size_bytes) {}
 

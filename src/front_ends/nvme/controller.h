@@ -24,6 +24,8 @@ class Controller {
 
   std::uint16_t get_id() const { return id_; }
   const std::string& get_host_nqn() const { return host_nqn_; }
+  // Whether its host has been replaced, so that all its I/O commands fail.
+  bool is_fenced() const { return is_fenced_; }
   Duration get_keep_alive_timeout() const { return keep_alive_timeout_; }
   // Whether it may have I/O queues.
   bool is_ready() const { return (configuration_ & (kEnable | kShutdown)) == kEnable; }
@@ -44,6 +46,7 @@ class Controller {
   const Subsystem& subsystem_;
   const std::uint16_t id_;
   const std::string host_nqn_;
+  const bool is_fenced_;
   Duration keep_alive_timeout_;
   std::uint32_t configuration_ = 0;
   std::uint32_t enabled_events_ = 0;

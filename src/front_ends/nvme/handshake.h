@@ -20,6 +20,8 @@ struct ConnectRequest {
   Duration keep_alive_timeout{};  // Zero if there is none.
   std::string subsystem_nqn;
   std::string host_nqn;  // Printable ASCII, and not empty.
+  // Set by the caller of Export::add_connection if another host has replaced this one.
+  bool is_fenced = false;
 };
 
 // The results of kInvalidConnectParameter. Linux would log the secret if the offset were that of

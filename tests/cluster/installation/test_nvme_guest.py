@@ -120,7 +120,7 @@ def test_device_fails_after_a_forced_detach_and_when_fenced(machine):
         keel volume unmap ended""")
 
 
-def test_map_fails_on_a_host_that_another_one_has_replaced(machine):
+def test_io_and_map_fail_on_a_host_that_another_one_has_replaced(machine):
     create_volume(machine, "replaced", "--size 16MiB")
     machine.run_script("""
         path=$(keel volume map replaced)
@@ -128,7 +128,12 @@ def test_map_fails_on_a_host_that_another_one_has_replaced(machine):
         first=$(ls /sys/class/nvme)
         nvme connect $(keel volume attach replaced --nvme) --hostnqn nqn.2014-08.org.example:second
         nvme disconnect --device $(ls /sys/class/nvme | grep -vx $first)
-        [[ $(keel volume map replaced --force 2>&1) == *'has not reconnected'* ]]
+        [[ $(keel volume map replaced --force 2>&1) == *'has replaced this one'* ]]
+        [[ $(dd if=$path of=/dev/null bs=4k count=1 iflag=direct 2>&1) == *'Input/output error'* ]]
+        [[ $(dd if=/dev/zero of=$path bs=4k count=1 oflag=direct 2>&1) == *'Input/output error'* ]]
+        nvme disconnect --device $first
+        [[ $(keel volume map replaced 2>&1) == *'has replaced this one'* ]]
+        [[ -z $(ls /sys/class/nvme) ]]
 
         keel volume detach replaced --force
         cmp --bytes 4096 /vmlinuz $(keel volume map replaced)

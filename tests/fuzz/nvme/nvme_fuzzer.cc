@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <string>
 
+#include "front_ends/nvme/address.h"
 #include "unit/nvme/memory_export.h"
 
 namespace keel::nvme {
@@ -67,10 +68,16 @@ class Program {
     if (mode == 7) return;
     checked_channels_.push_back(&channel);
     if (mode == 6) return write_pdu(channel, PduType::kInitializeRequest, initialization);
-    if (queue_id == 0) ++controller_id_;
+    if (queue_id == 0) {
+      ++association_count_;
+      is_host_replaced_ = take_below(8) == 7;
+    }
+    const std::uint16_t controller_id =
+        association_count_ + (is_host_replaced_ ? kFencedControllerIdMin - 1 : 0);
     write_handshake(channel, {.queue_id = queue_id,
-                              .controller_id = queue_id == 0 ? kAnyControllerId : controller_id_,
+                              .controller_id = queue_id == 0 ? kAnyControllerId : controller_id,
                               .queue_depth = 2U << mode,
+                              .host_nqn = is_host_replaced_ ? "replaced" : "host",
                               .initialization = initialization});
     if (queue_id == 0) write_command(channel, make_configuration(kEnable), {}, format_);
     for (int count = 0; count < 4; ++count) run_iteration();
@@ -187,7 +194,8 @@ class Program {
   exports::Server server_{scheduler_, kOptions};
   MemoryExport disk_{server_,
                      exports::MemoryVolume{std::size_t{kVolumeSectorCount} * kSectorBytes}};
-  std::uint16_t controller_id_ = 0;
+  std::uint16_t association_count_ = 0;
+  bool is_host_replaced_ = false;
   std::array<Channel*, 3> channels_{};            // By queue_id.
   std::vector<const Channel*> checked_channels_;  // Those that have format_.
 };

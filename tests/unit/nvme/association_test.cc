@@ -96,6 +96,41 @@ TEST_F(AssociationTest, ResizeCompletesAnEventRequestOnceTheSizeIsRecorded) {
   EXPECT_EQ(second.get_status(), kSuccess);
 }
 
+TEST_F(AssociationTest, ReplacedHostsGetErrorsBesideTheCurrentHost) {
+  Initiator& first = connect_host({.host_nqn = "replaced 1"});
+  Initiator& host = connect_host();
+  Initiator& second = connect_host({.host_nqn = "replaced 2"});
+  const TestCommand& write = start_write(host, 0, 1, 1);
+  for (Initiator* replaced_host : {&first, &second}) {
+    EXPECT_GE(replaced_host->get_controller_id(), kFencedControllerIdMin);
+    const TestCommand& late_write = start_write(*replaced_host, 0, 1, 2);
+    const TestCommand& read = start_read(*replaced_host, 0, 1);
+    run_until_idle();
+    EXPECT_EQ(late_write.get_status(), kOperationDenied);
+    EXPECT_EQ(read.get_status(), kOperationDenied);
+    EXPECT_EQ(read.data, make_sectors(1, 0xee));
+  }
+  EXPECT_EQ(write.get_status(), kSuccess);
+  EXPECT_EQ(get_first_byte(0), 1);
+  EXPECT_LT(host.get_controller_id(), kFencedControllerIdMin);
+  EXPECT_EQ(disk_.nvme_export.get_connection_count(), host.get_queues().size());
+  EXPECT_EQ(
+      try_connect(
+          {.queue_id = 2, .controller_id = host.get_controller_id(), .host_nqn = "replaced 1"})
+          .get_status(),
+      kControllerBusy);
+}
+
+TEST_F(AssociationTest, ReplacedHostsCannotTakeTheConnectionsOfTheCurrentHost) {
+  for (std::size_t index = 0; index < kOptions.export_connection_count_max; ++index)
+    ASSERT_EQ(try_connect({.host_nqn = "replaced " + std::to_string(index)}).get_status(),
+              kSuccess);
+  EXPECT_EQ(try_connect({.host_nqn = "replaced last"}).get_status(), kControllerBusy);
+  const TestCommand& write = start_write(connect_host(), 0, 1, 1);
+  run_until_idle();
+  EXPECT_EQ(write.get_status(), kSuccess);
+}
+
 TEST_F(AssociationTest, OldCommandsNeverFollowThoseOfTheNextAssociation) {
   Initiator& old_host = connect_host({.io_queue_count = 2});
   volume_.is_paused = true;

@@ -13,7 +13,8 @@ namespace keel::nvme {
 
 using nbd::Channel;
 
-// An export whose volume and hosts are in memory. It runs the handshakes, and admits every host.
+// An export whose volume and hosts are in memory. It runs the handshakes, and fences each host
+// whose NQN starts with "replaced".
 class MemoryExport : private io::SocketObserver {
  private:
   std::deque<Channel> channels_;
@@ -33,9 +34,11 @@ class MemoryExport : private io::SocketObserver {
   void deliver_readiness() {
     handshakes_.remove_if([this](PendingConnection& connection) {
       const Handshake::State state = connection.handshake.receive_input(*connection.socket);
-      if (state == Handshake::State::kSucceeded)
-        nvme_export.add_connection(std::move(connection.socket),
-                                   connection.handshake.get_request());
+      if (state == Handshake::State::kSucceeded) {
+        ConnectRequest request = connection.handshake.get_request();
+        request.is_fenced = request.host_nqn.starts_with("replaced");
+        nvme_export.add_connection(std::move(connection.socket), std::move(request));
+      }
       return state != Handshake::State::kIncomplete;
     });
     for (Channel& channel : channels_) channel.deliver_readiness();

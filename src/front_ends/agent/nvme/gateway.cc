@@ -107,7 +107,7 @@ void NvmeGateway::check_peer(const reactor::FileDescriptor& connection) const {
 }
 
 void NvmeGateway::route_connection(Connection& connection) try {
-  const nvme::ConnectRequest& request = connection.handshake.get_request();
+  nvme::ConnectRequest request = connection.handshake.get_request();
   // The lookup's time depends only on this hash of the secret.
   const std::string public_nqn = nvme::get_public_nqn(request.subsystem_nqn);
   std::unique_lock lock(targets_mutex_);
@@ -119,10 +119,10 @@ void NvmeGateway::route_connection(Connection& connection) try {
   }
   const std::filesystem::path history_path = target->second.history_path;
   lock.unlock();
-  if (!admit_nvme_host(history_path, public_nqn, request.host_nqn, request.queue_id == 0)) {
-    nvme::refuse_connect(*connection.socket, request, nvme::kInvalidHost);
-    return log_refusal(fmt::format("another host has replaced {}", request.host_nqn));
-  }
+  request.is_fenced =
+      !admit_nvme_host(history_path, public_nqn, request.host_nqn, request.queue_id == 0);
+  if (request.is_fenced && request.queue_id == 0)
+    log_warning("fenced an NVMe host", "another host has replaced " + request.host_nqn);
   reactor::FileDescriptor socket = reactor::Reactor::release_socket(std::move(connection.socket));
   lock.lock();
   target = targets_.find(public_nqn);
@@ -131,11 +131,11 @@ void NvmeGateway::route_connection(Connection& connection) try {
   log_refusal(error.what());
 }
 
-void NvmeGateway::log_refusal(std::string_view reason) {
+void NvmeGateway::log_warning(const char* message, std::string_view reason) {
   const TimePoint now = BootClock::now();
   if (now < next_warning_time_) return;
   next_warning_time_ = now + kWarningInterval;
-  logging::log_warning("refused an NVMe connection", {{"reason", std::string{reason}}});
+  logging::log_warning(message, {{"reason", std::string{reason}}});
 }
 
 }  // namespace keel::agent

@@ -69,7 +69,9 @@ class NvmeGateway final : private io::Poller, private io::SocketObserver {
   // Throws Error if `connection` is that of another user of this host.
   void check_peer(const reactor::FileDescriptor& connection) const;
   void route_connection(Connection& connection);
-  void log_refusal(std::string_view reason);
+  // Logs at most one line for each kWarningInterval.
+  void log_warning(const char* message, std::string_view reason);
+  void log_refusal(std::string_view reason) { log_warning("refused an NVMe connection", reason); }
 
   const Endpoint endpoint_;
   std::mutex targets_mutex_;

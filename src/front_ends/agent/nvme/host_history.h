@@ -5,7 +5,7 @@
 
 namespace keel::agent {
 
-// Keeps a host that another one has replaced from reconnecting, since it would repeat its old
+// Recognizes a host that another one has replaced. It must be fenced, since it would repeat its old
 // writes after those of its successor. The file at `path` lists the hosts of the attachment that
 // has `public_nqn`, and outlasts a restart of the agent.
 //
