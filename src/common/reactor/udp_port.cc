@@ -25,8 +25,6 @@ constexpr int kSocketBufferBytes = 4 << 20;
 constexpr std::size_t kReceiveBufferBytes = 65'536 + 256;
 // A batch is to have about this size, so that it stays in the cache and its step is short.
 constexpr std::size_t kBatchBytes = 128 << 10;
-// The other packets wait for one such batch. See journal/main-job-tail.md.
-constexpr std::size_t kDeferrableBatchBytes = kBatchBytes / 2;
 // After a deferrable packet, this many polls read its socket without waiting for epoll's next turn.
 constexpr int kDeferrablePollCount = 256;
 

@@ -11,6 +11,7 @@
 
 #include "common/base/assert.h"
 #include "common/base/time.h"
+#include "common/reactor/udp_port.h"
 
 namespace keel::xdp {
 namespace {
@@ -27,6 +28,9 @@ constexpr int kSendBufferBytes = 4 << 20;
 constexpr std::size_t kFrameOffset = 64 - kIpv4HeadersBytes;
 // In copy mode, one system call sends at most this many frames.
 constexpr std::size_t kTransmitBatchSize = 32;
+// One batch looks at the headers of at most this many frames.
+constexpr std::size_t kScanFrameCountMax = 128;
+constexpr std::size_t kPrefetchFrameCount = 8;
 
 constexpr Duration kBusyQueueTimeout = 10s;
 constexpr Duration kBusyQueueRetryDelay = 10ms;
@@ -111,53 +115,92 @@ bool Socket::poll_input() {
     return true;
   }
   if (xsk_ring_prod__needs_wakeup(&fill_ring_) != 0) recv(descriptor_, nullptr, 0, MSG_DONTWAIT);
-  return false;
+  return !deferred_indexes_.empty();
+}
+
+std::span<const MutableBytes> Socket::receive_frames(std::size_t headers_bytes) {
+  // The kernel reads the fill ring's index for each frame, so updating it less often saves misses.
+  if (lent_chunks_.size() >= 2 * kBatchFrameCount) refill_chunks();
+  frames_.clear();
+  scan_receive_ring(headers_bytes + io::PacketPort::kDeferrableByteIndex);
+  // At most every second batch delays the other frames by deferrable ones.
+  if (!std::exchange(has_deferrable_batch_, false) || frames_.empty()) add_deferred_frames();
+  release_descriptors();
+  return frames_;
 }
 
 // The kernel publishes all descriptors of a frame together.
-std::span<const MutableBytes> Socket::receive_frames() {
-  // The kernel reads the fill ring's index for each frame, so updating it less often saves misses.
-  if (lent_chunks_.size() >= 2 * kBatchFrameCount) refill_chunks();
-  const std::size_t first_chunk_index = lent_chunks_.size();
-  const std::uint32_t descriptor_count = xsk_cons_nb_avail(&receive_ring_, kBatchFrameCount);
+void Socket::scan_receive_ring(std::size_t deferrable_byte_index) {
+  for (std::size_t count = 0; count < kScanFrameCountMax && frames_.size() < kBatchFrameCount &&
+                              xsk_cons_nb_avail(&receive_ring_, 1) > 0;
+       ++count) {
+    const std::uint32_t first_index = receive_ring_.cached_cons;
+    if (count % kPrefetchFrameCount == 0) prefetch_headers();
+    for (bool continues = true; continues;) {
+      std::uint32_t index = 0;
+      const std::uint32_t descriptor_count = xsk_ring_cons__peek(&receive_ring_, 1, &index);
+      KEEL_ASSERT(descriptor_count == 1);
+      continues = (get_received_descriptor(index).options & kFrameContinues) != 0;
+    }
+    const xdp_desc& first = get_received_descriptor(first_index);
+    if (deferrable_byte_index < first.len &&
+        (std::to_integer<unsigned>(memory_[first.addr + deferrable_byte_index]) &
+         io::PacketPort::kDeferrableMask) != 0) {
+      deferred_indexes_.push_back(first_index);
+    } else {
+      add_frame(first_index);
+    }
+  }
+}
+
+void Socket::prefetch_headers() {
+  const std::uint32_t descriptor_count = xsk_cons_nb_avail(&receive_ring_, 2 * kPrefetchFrameCount);
   for (std::uint32_t index = 0; index < descriptor_count; ++index) {
     const std::byte* const start =
-        &memory_[xsk_ring_cons__rx_desc(&receive_ring_, receive_ring_.cached_cons + index)->addr];
+        &memory_[get_received_descriptor(receive_ring_.cached_cons + index).addr];
     for (const int offset : {0, 64, 128}) __builtin_prefetch(start + offset);
   }
-  std::size_t frame_count = 0;
-  for (; frame_count < kBatchFrameCount && xsk_cons_nb_avail(&receive_ring_, 1) > 0; ++frame_count)
-    frames_[frame_count] = join_fragments(take_descriptor(), copy_buffers_[frame_count]);
-  if (frame_count > 0)
-    xsk_ring_cons__release(&receive_ring_, lent_chunks_.size() - first_chunk_index);
-  return std::span{frames_}.first(frame_count);
 }
 
-xdp_desc Socket::take_descriptor() {
-  std::uint32_t index = 0;
-  const std::uint32_t count = xsk_ring_cons__peek(&receive_ring_, 1, &index);
-  KEEL_ASSERT(count == 1);
-  const xdp_desc descriptor = *xsk_ring_cons__rx_desc(&receive_ring_, index);
-  lent_chunks_.push_back(descriptor.addr - descriptor.addr % kChunkBytes);
-  return descriptor;
+void Socket::add_deferred_frames() {
+  has_deferrable_batch_ = !deferred_indexes_.empty();
+  for (std::size_t byte_count = 0; !deferred_indexes_.empty() && frames_.size() < kFrameCountMax &&
+                                   byte_count < reactor::kDeferrableBatchBytes;
+       deferred_indexes_.pop_front()) {
+    add_frame(deferred_indexes_.front());
+    byte_count += frames_.back().size();
+  }
 }
 
-// Chunks return to the fill ring in the order of their use, so those of one frame are adjacent
-// except at the end of the memory. Then only the later fragments move, to close the gaps of the
-// kernel's headroom: about 500 bytes for a write of 4 KiB.
-MutableBytes Socket::join_fragments(xdp_desc descriptor, MutableBytes copy_buffer) {
+// Chunks return to the fill ring in the order of the receive ring, so those of one frame are
+// adjacent except at the end of the memory. Then only the later fragments move, to close the gaps
+// of the kernel's headroom: about 500 bytes for a write of 4 KiB.
+void Socket::add_frame(std::uint32_t index) {
+  std::byte* const copy_buffer = copy_buffers_[frames_.size()].data();
+  xdp_desc descriptor = get_received_descriptor(index);
   std::byte* start = &memory_[descriptor.addr];
   std::size_t frame_bytes = descriptor.len;
   while ((descriptor.options & kFrameContinues) != 0) {
-    const std::uint64_t previous_chunk = lent_chunks_.back();
-    descriptor = take_descriptor();
+    const std::uint64_t adjacent_chunk_index = descriptor.addr / kChunkBytes + 1;
+    descriptor = get_received_descriptor(++index);
     const std::size_t offset = std::exchange(frame_bytes, frame_bytes + descriptor.len);
     if (frame_bytes > kFrameBytesMax) continue;
-    if (start != copy_buffer.data() && lent_chunks_.back() != previous_chunk + kChunkBytes)
-      start = static_cast<std::byte*>(std::memcpy(copy_buffer.data(), start, offset));
+    if (start != copy_buffer && descriptor.addr / kChunkBytes != adjacent_chunk_index)
+      start = static_cast<std::byte*>(std::memcpy(copy_buffer, start, offset));
     std::memmove(start + offset, &memory_[descriptor.addr], descriptor.len);
   }
-  return {start, frame_bytes > kFrameBytesMax ? 0 : frame_bytes};
+  frames_.emplace_back(start, frame_bytes > kFrameBytesMax ? 0 : frame_bytes);
+}
+
+void Socket::release_descriptors() {
+  const std::uint32_t end =
+      deferred_indexes_.empty() ? receive_ring_.cached_cons : deferred_indexes_.front();
+  const std::uint32_t count = end - unreleased_index_;
+  for (; unreleased_index_ != end; ++unreleased_index_) {
+    const std::uint64_t address = get_received_descriptor(unreleased_index_).addr;
+    lent_chunks_.push_back(address - address % kChunkBytes);
+  }
+  if (count > 0) xsk_ring_cons__release(&receive_ring_, count);
 }
 
 void Socket::refill_chunks() {

@@ -3,6 +3,7 @@
 #include <xdp/xsk.h>
 
 #include <array>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <span>
@@ -35,7 +36,8 @@ class Socket {
   // Returns whether frames wait. It makes a system call only if the driver asks for one.
   bool poll_input();
   // The result is valid until the next call. A frame that exceeds kFrameBytesMax may be empty.
-  std::span<const MutableBytes> receive_frames();
+  // Other frames overtake those whose payload, which follows `headers_bytes`, is deferrable.
+  std::span<const MutableBytes> receive_frames(std::size_t headers_bytes);
 
   // Lends a buffer of `bytes_max` <= kFrameBytesMax bytes until the next call. It is empty if the
   // send queue is full.
@@ -51,6 +53,7 @@ class Socket {
   static constexpr std::size_t kChunkBytes = 4096;  // The largest that needs no huge pages.
   // They hold one write of each of 1,000 clients.
   static constexpr std::size_t kReceiveChunkCount = 2048;
+  static constexpr std::size_t kFrameCountMax = 2 * kBatchFrameCount;  // With deferred ones.
   // A send slot holds one frame, in consecutive chunks.
   static constexpr std::size_t kSlotChunkCount = 3;
   static constexpr std::size_t kSlotBytes = kSlotChunkCount * kChunkBytes;
@@ -62,8 +65,17 @@ class Socket {
 
   // Returns 0 or an error number.
   int try_bind(const Interface& interface);
-  xdp_desc take_descriptor();
-  MutableBytes join_fragments(xdp_desc descriptor, MutableBytes copy_buffer);
+  const xdp_desc& get_received_descriptor(std::uint32_t index) const {
+    return *xsk_ring_cons__rx_desc(&receive_ring_, index);
+  }
+  // Adds the new frames to frames_, or to deferred_indexes_.
+  void scan_receive_ring(std::size_t deferrable_byte_index);
+  void prefetch_headers();
+  void add_deferred_frames();
+  // Joins the fragments of the frame that starts at `index` of receive_ring_.
+  void add_frame(std::uint32_t index);
+  // Releases those that precede the first deferred frame.
+  void release_descriptors();
   void refill_chunks();
   void reclaim_slots();
   void start_transmission();
@@ -80,11 +92,14 @@ class Socket {
 
   std::uint32_t unsubmitted_count_ = 0;  // Descriptors in send_ring_.
   bool has_unsent_frames_ = false;
+  bool has_deferrable_batch_ = false;
+  std::uint32_t unreleased_index_ = 0;          // The oldest descriptor in receive_ring_.
+  std::deque<std::uint32_t> deferred_indexes_;  // Of each such frame's first descriptor.
   std::vector<std::uint64_t> lent_chunks_;
   std::vector<std::uint16_t> free_slots_;  // A stack, so that the same few stay in the cache.
-  std::array<MutableBytes, kBatchFrameCount> frames_;
+  std::vector<MutableBytes> frames_;
   std::array<std::uint8_t, kSlotCount> pending_chunk_counts_{};
-  std::vector<std::array<std::byte, kFrameBytesMax>> copy_buffers_{kBatchFrameCount};
+  std::vector<std::array<std::byte, kFrameBytesMax>> copy_buffers_{kFrameCountMax};
   std::optional<Transmitter> transmitter_;
 };
 

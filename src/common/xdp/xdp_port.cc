@@ -72,7 +72,7 @@ class XdpPort final : public io::PacketPort, private io::SocketObserver {
 
   std::span<const io::ReceivedPacket> receive_packets() override {
     packets_.clear();
-    for (const MutableBytes frame : socket_.receive_frames()) {
+    for (const MutableBytes frame : socket_.receive_frames(headers_bytes_)) {
       if (const std::optional<Datagram> datagram = parse_frame(frame, local_.endpoint)) {
         neighbors_.insert(datagram->source);
         packets_.push_back({datagram->payload, datagram->source.endpoint});

@@ -115,8 +115,8 @@ TEST_P(PacketPortTest, LosesOnlyThePacketThatExceedsTheMtu) {
   expect_round_trip({20});
 }
 
-TEST_P(PacketPortTest, OtherPacketsOvertakeDeferrableOnesOnKernelUdp) {
-  if (GetParam().back_end != BackEnd::kUdp) GTEST_SKIP() << "this back end has one queue";
+TEST_P(PacketPortTest, OtherPacketsOvertakeDeferrableOnes) {
+  if (GetParam().back_end == BackEnd::kSimulator) GTEST_SKIP() << "this back end has one queue";
   open_ports();
   const Payload urgent(100);
   Payload deferrable(100);
@@ -128,6 +128,24 @@ TEST_P(PacketPortTest, OtherPacketsOvertakeDeferrableOnesOnKernelUdp) {
   pair->get_client().send_payloads(pair->server_endpoint, {urgent});
   expected.insert(expected.begin(), urgent);
   EXPECT_EQ(pair->receive_unsorted_payloads(pair->get_server(), expected.size()), expected);
+}
+
+// AF_XDP wraps around its memory while frames wait in its ring.
+TEST_P(PacketPortTest, DeferrablePacketsKeepTheirOrderAndOvertakeNone) {
+  if (GetParam().back_end == BackEnd::kSimulator) GTEST_SKIP() << "this back end reorders packets";
+  open_ports();
+  for (int round = 0; round < 150; ++round) {
+    std::vector<Payload> expected;
+    for (const std::uint8_t mask : {std::uint8_t{}, io::PacketPort::kDeferrableMask}) {
+      for (int index = 0; index < (mask == 0 ? 3 : 12); ++index) {
+        Payload& payload = expected.emplace_back(make_payload(bytes_max - index % 3 * 400, ++seed));
+        payload[io::PacketPort::kDeferrableByteIndex] = std::byte{mask};
+        pair->get_client().send_payloads(pair->server_endpoint, {payload});
+      }
+    }
+    ASSERT_TRUE(pair->receive_unsorted_payloads(pair->get_server(), expected.size()) == expected)
+        << "round " << round;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(

@@ -86,13 +86,20 @@ TEST_F(XdpPortTest, RecoversFromAnOverflowOfItsReceiveRing) {
   // With three chunks for each frame, the chunks run out in the middle of one.
   Peer& server = pair.get_server();
   for (int round = 0; round < 3; ++round) {
+    // All packets of a round are deferrable, or none is. So they keep their order.
+    const auto make_packet = [&](std::size_t index) {
+      Payload payload = make_payload(8952, index);
+      payload[io::PacketPort::kDeferrableByteIndex] =
+          round == 1 ? std::byte{io::PacketPort::kDeferrableMask} : std::byte{};
+      return payload;
+    };
     for (int index = 0; index < 1000; ++index)
-      pair.get_client().send_payloads(pair.server_endpoint, {make_payload(8952, index)});
+      pair.get_client().send_payloads(pair.server_endpoint, {make_packet(index)});
     while (pair.reactor.run_once(0s)) server.receive_batch();
     EXPECT_GT(server.payloads.size(), 600);
     EXPECT_LT(server.payloads.size(), 1000);
     for (std::size_t index = 0; index < server.payloads.size(); ++index)
-      ASSERT_TRUE(server.payloads[index] == make_payload(8952, index)) << index;
+      ASSERT_TRUE(server.payloads[index] == make_packet(index)) << index;
     server.payloads.clear();
     expect_round_trip(pair, pair.get_client());
   }
