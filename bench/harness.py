@@ -110,8 +110,7 @@ def format_cpu_list(cpus: Sequence[int]) -> str:
 
 def add_capacity_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--default-capacity", action="store_true",
-                        help="run only the volumes that admission accepts by default, instead of "
-                             f"setting capacity_iops_min = {SCENARIO_CAPACITY_IOPS}")
+                        help=f"do not set capacity_iops_min = {SCENARIO_CAPACITY_IOPS}")
 
 
 def add_network_options(parser: argparse.ArgumentParser) -> None:
