@@ -26,6 +26,10 @@ constexpr int kExcessProbeCountMax = kStallProbeCount + 9 * kExcessProbeCountSte
 // A shard's queue can delay prompt replies for hundreds of milliseconds, and the detection of a
 // failure takes several timeouts. See journal/bugs/backlog-slows-failover.md.
 constexpr Duration kLearnedDelayMax = 20ms;
+// For this many prompt requests after a loss, one in kEarlyProbeRequestCount may have an early
+// probe.
+constexpr std::uint16_t kLossyRequestCount = 1024;
+constexpr std::uint8_t kEarlyProbeRequestCount = 8;
 // Requests that are on average more than this many sharing delays apart seldom share a packet.
 constexpr int kSharingIntervalFactor = 2;
 constexpr Duration kSharingDelayMax = 16 * kLongRoundTrip;
@@ -68,6 +72,7 @@ MessageId ClientConnection::send_request(HeadParts head, const Buffer& data,
   const Duration slack = std::max(may_wait ? options.slack : Duration{}, choose_sharing_delay());
   if (timeout_count_ == 0)
     set_deadline(std::min(deadline_, get_time() + slack + get_timeout(options.urgency)));
+  if (lossy_request_count_ > 0 && options.urgency == Urgency::kPrompt) schedule_early_probe(slack);
   return send_message(head, data, options, slack);
 }
 
@@ -154,6 +159,7 @@ void ClientConnection::on_arrival(const Arrival& arrival) {
 
   update_path(arrival);
   learn_timeout(/*has_loss=*/lost_count > 0 || arrival.follows_gap || has_missing_packets());
+  if (lost_count > 0 || arrival.follows_gap) lossy_request_count_ = kLossyRequestCount;
   receive_time_ = now;
   silence_probe_count_ = 0;
   listener_state_ = ListenerState::kUnchecked;
@@ -177,6 +183,8 @@ void ClientConnection::on_message(const Message& message) {
   --unanswered_counts_[index];
   excess_probe_count_ -= excess_probe_count_ > 0 ? 1 : 0;
   backoff_counts_[index] = 0;
+  if (lossy_request_count_ > 0 && unanswered_counts_[get_index(Urgency::kPrompt)] == 0)
+    early_probe_timer_.cancel();
   observer_.on_reply(message);
 }
 
@@ -528,6 +536,26 @@ void ClientConnection::handle_timeout() {
       (unanswered_counts_[kPromptIndex] > 0 && backoff_counts_[kPromptIndex] == 0)) {
     set_late(true);
   }
+}
+
+// A server with many connections lengthens the timeout beyond most p99 budgets, and only a probe
+// reveals the loss of an exchange's last packet. See journal/lossy-lone-requests.md.
+void ClientConnection::schedule_early_probe(Duration slack) {
+  --lossy_request_count_;
+  early_probe_timer_.cancel();  // This request reveals the loss of an earlier one.
+  early_probe_pause_count_ -= early_probe_pause_count_ > 0 ? 1 : 0;
+  if (early_probe_pause_count_ > 0 || timeout_exponent_ == 0 || is_path_long()) return;
+  client_.get_timers().schedule(early_probe_timer_, get_time() + slack + get_timeout() / 2);
+}
+
+// It is no timeout, so it makes the server neither late nor subject to a FailureDetector.
+void ClientConnection::send_early_probe() {
+  if (unanswered_counts_[get_index(Urgency::kPrompt)] == 0 || timeout_count_ > 0 || is_reset_due_ ||
+      has_unread_input()) {
+    return;
+  }
+  early_probe_pause_count_ = kEarlyProbeRequestCount;
+  send_probe(path_, 0, /*flags=*/0);
 }
 
 void ClientConnection::set_late(bool is_now_late) {

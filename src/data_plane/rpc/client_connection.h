@@ -131,6 +131,8 @@ class ClientConnection final : public Connection {
   void set_deadline(TimePoint deadline);
   void handle_timeout();
   void set_late(bool is_now_late);
+  void schedule_early_probe(Duration slack);
+  void send_early_probe();
 
   Client& client_;
   ConnectionObserver& observer_;
@@ -145,6 +147,10 @@ class ClientConnection final : public Connection {
   std::uint32_t credit_bytes_ = CongestionWindow::kInitialBytes;
   std::optional<std::uint32_t> last_deferrable_number_;  // Until the server has received it.
   std::uint16_t server_status_ = 0;
+  // The prompt requests that remain until the last loss is forgotten, and until the next early
+  // probe.
+  std::uint16_t lossy_request_count_ = 0;
+  std::uint8_t early_probe_pause_count_ = 0;
   std::uint8_t timeout_exponent_ = 0;  // From the server.
   // The probes that followed an unanswered one, less the replies. Each sweep halves it.
   std::uint8_t excess_probe_count_ = 0;
@@ -169,6 +175,7 @@ class ClientConnection final : public Connection {
   CongestionWindow window_;
 
   const Endpoint server_;
+  Timer early_probe_timer_{[this] { send_early_probe(); }};
   TimePoint silence_start_;  // The first timeout of the latest silence.
   TimePoint overdue_time_ = kNever;
   TimePoint udp_answer_time_;

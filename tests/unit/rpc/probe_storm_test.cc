@@ -172,6 +172,42 @@ TEST_F(ProbeStormTest, OnlyActiveConnectionsLengthenTheTimeout) {
   EXPECT_LE(to_microseconds(get_timeout()), 400);
 }
 
+// At this MTU, 1.2% of the reads lose a packet, and half of them one that nothing follows. A
+// request has two exchanges, so each must keep the budget at its 99.5th percentile.
+TEST_F(ProbeStormTest, LostPacketsOf300ClientsAreRepeatedBeforeTheLongerTimeout) {
+  simulation::NetworkOptions options = TestWorld::get_default_options();
+  options.mtu_bytes = 1500;
+  options.datagram_loss_probability = 0.003;
+  world.network.set_options(options);
+  add_groups(300);
+  for (Group& group : groups) group.callers[0].start_open_loop(kRead, 6ms, /*count=*/400);
+  world.loop.run_for(1500ms);
+  take_latencies();
+  const std::uint64_t initial_probe_count = get_probe_count();
+  world.loop.run_for(500ms);
+  ASSERT_GE(to_microseconds(get_timeout()), 2000);
+  const std::vector<Duration> latencies = take_latencies();
+  EXPECT_LE(to_microseconds(latencies.at(latencies.size() * 998 / 1000)), 1400);
+  EXPECT_LE(get_probe_count() - initial_probe_count, latencies.size() / 50);
+}
+
+// The queue makes every request exceed the delay of an early probe.
+TEST_F(ProbeStormTest, EarlyProbesAfterLossesDoNotSustainAQueue) {
+  add_groups(300);
+  start_requests(300, /*mean_interval=*/8ms, /*duration=*/400ms);
+  world.network.set_packet_filter(
+      [this](const simulation::Packet&) { return world.random.draw_below(20) > 0; });
+  world.loop.run_for(150ms);
+  limit_packet_rate(/*packet_time=*/14us);
+  world.loop.run_for(50ms);
+  take_latencies();
+  idle_times[0] = world.loop.get_time() + 3ms;
+  world.loop.run_for(50ms);
+  EXPECT_LE(to_microseconds(take_latencies().back()), 8000);
+  world.loop.run_for(50ms);
+  EXPECT_LE(to_microseconds(get_p99(take_latencies())), 600);
+}
+
 TEST_F(ProbeStormTest, OnsetOfJitterFarAboveTheTimeoutDelaysRequestsOnlyBriefly) {
   add_groups(150);
   start_slow_network(/*duration=*/2s);
