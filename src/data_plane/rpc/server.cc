@@ -14,6 +14,8 @@ constexpr Duration kTimestampHoldTimeMax = kSweepInterval / 10;
 constexpr std::size_t kBusyBatchPacketCount = io::PacketPort::kBatchPacketCount / 2;
 // Fewer active connections than this have the minimum timeout.
 constexpr std::uint32_t kActiveConnectionCountStep = 64;
+// A standing queue quadruples their longer timeout, but not beyond 8 ms.
+constexpr int kSaturatedTimeoutExponentMax = 5;
 // The windows keep the queue of fewer clients short, and their packets are full.
 constexpr int kBusyBatchClientCount = 6;
 // Half of the tightest p99 budget.
@@ -218,8 +220,12 @@ void Server::record_activity(ServerConnection& connection) {
 // Behind a queue, every active connection probes once in its timeout, and also probes the other
 // members of its groups. Their sum must not sustain that queue. See journal/bugs/probe-storm.md.
 int Server::get_timeout_exponent() const {
-  return std::min<int>(std::bit_width(active_connection_count_ / kActiveConnectionCountStep),
-                       kTimeoutExponentMax);
+  int exponent = std::bit_width(active_connection_count_ / kActiveConnectionCountStep);
+  // The probes after another server's failure cause such a queue. If it made this server late too,
+  // their number would triple. See journal/booked-through-a-kill.md.
+  if (exponent > 0 && get_time() < saturation_end_)
+    exponent = std::max(exponent, std::min(exponent + 2, kSaturatedTimeoutExponentMax));
+  return std::min<int>(exponent, kTimeoutExponentMax);
 }
 
 // A port serves in FIFO order, and its queue looks like one in the network. So the server moves a

@@ -7,12 +7,10 @@
 namespace keel::data_plane_test {
 namespace {
 
-// Real shards have six times the clients, and a sixth of these costs. Lone requests at 70% reads
+// Real shards have six times the clients, and a sixth of their costs. Lone requests at 70% reads
 // then saturate the three cores at about 21,000 IOPS, and the volumes reserve 27,000.
 constexpr std::size_t kVolumeCount = 36;
-constexpr Duration kReceiveCost = 6 * 3us;
-constexpr Duration kSendCost = 6 * 6us;
-constexpr Duration kRequestCost = 6 * 4us;
+constexpr int kCostFactor = 6;
 
 std::uint64_t get_reservation_iops(std::size_t volume_index) {
   return volume_index % 2 == 0 ? 500 : 1000;
@@ -21,7 +19,8 @@ std::uint64_t get_reservation_iops(std::size_t volume_index) {
 // Pauses a node after each iteration for the CPU time of that iteration's packets and requests.
 class CpuModel final : public io::Poller {
  public:
-  CpuModel(simulation::EventLoop& loop, TestNode& node) : loop_(loop), node_(node) {
+  CpuModel(simulation::EventLoop& loop, TestNode& node, int cost_factor)
+      : loop_(loop), node_(node), cost_factor_(cost_factor) {
     node_.process.add_poller(*this);
   }
   ~CpuModel() override { node_.process.remove_poller(*this); }
@@ -40,12 +39,13 @@ class CpuModel final : public io::Poller {
   Duration get_total_cost() const {
     const rpc::Statistics network = node_.shard->get_network_statistics().server;
     const ShardStatistics shard = node_.shard->get_statistics();
-    return network.received_packet_count * kReceiveCost + network.sent_packet_count * kSendCost +
-           (shard.read_count + shard.write_count) * kRequestCost;
+    return cost_factor_ * (network.received_packet_count * 3us + network.sent_packet_count * 6us +
+                           (shard.read_count + shard.write_count) * 4us);
   }
 
   simulation::EventLoop& loop_;
   TestNode& node_;
+  const int cost_factor_;
   Duration charged_cost_ = get_total_cost();
 };
 
@@ -74,7 +74,7 @@ class SaturatedShardTest : public testing::Test {
     cluster_.loop.run_for(2s);  // Afterwards, requests conform again.
     premium_volume_->set_load({.rate_iops = 500, .read_share = 0.7});
     for (const std::uint32_t node_index : {0, 1, 2})
-      cpu_models_.emplace_back(cluster_.loop, cluster_.get_node(node_index));
+      cpu_models_.emplace_back(cluster_.loop, cluster_.get_node(node_index), kCostFactor);
   }
 
   // Returns the second that follows `warm_up_time`.
@@ -130,6 +130,45 @@ TEST_F(SaturatedShardTest, TwiceThePeakKeepsTheReservationsAndABoundedLatency) {
   EXPECT_GE(summary.lowest_reservation_ratio, 1);
   EXPECT_LE(summary.longest_latency / 1ms, 50);
   EXPECT_LE(summary.probes_per_request, 0.1);
+}
+
+// The two other cores then have 3/4 of the lone requests that saturate them, as admission allows.
+// A p99 of the three seconds around the kill tolerates 30 ms of late requests.
+TEST(FullyBookedKillTest, RequestsOfAtMost30MsMissTheirBudget) {
+  constexpr std::size_t kClientCount = 260;
+  constexpr double kTotalIops = 60'000;
+  TestCluster cluster{std::uint64_t{512} << 20, /*log_bytes=*/64 << 20, media::kNvmeProfile};
+  cluster.network.set_options({.latency = {.outlier_probability = 0}, .buffer_bytes = 4 << 20});
+  std::deque<LoadedVolume> volumes;
+  while (volumes.size() < kClientCount) {
+    volumes.emplace_back(cluster, VolumeId{1 + volumes.size()},
+                         qos::Settings{.reservation_iops = 245}, /*p99_budget=*/2ms,
+                         LoadedVolumeOptions{.working_set_bytes = 3 * kChunkBytes});
+  }
+  cluster.loop.run_for(2s);  // Afterwards, requests conform again.
+  std::deque<CpuModel> cpu_models;
+  for (const std::uint32_t node_index : {1, 2})
+    cpu_models.emplace_back(cluster.loop, cluster.get_node(node_index), /*cost_factor=*/1);
+  for (LoadedVolume& volume : volumes) {
+    volume.set_load({.rate_iops = kTotalIops / kClientCount, .read_share = 0.3});
+    cluster.loop.run_for(20us);
+  }
+  cluster.loop.run_for(100ms);
+
+  // A killed process does not close its connections.
+  cluster.network.set_packet_filter([](const simulation::Packet&) { return false; });
+  cluster.kill_node(0);
+  cluster.network.set_packet_filter(nullptr);
+  for (LoadedVolume& volume : volumes) volume.take_result();
+  cluster.loop.run_for(120ms);
+  double late_count = 0;
+  for (LoadedVolume& volume : volumes) {
+    const auto [reads, writes] = volume.take_result();
+    ASSERT_FALSE(writes.empty());
+    for (const auto* const latencies : {&reads, &writes})
+      late_count += std::ranges::count_if(*latencies, [](Duration time) { return time > 2ms; });
+  }
+  EXPECT_LE(1000 * late_count / kTotalIops, 30);
 }
 
 }  // namespace
