@@ -81,6 +81,8 @@ of its time; the [manual](../README.md#documentation) describes the present.
 - [A read lease that survives a stopped clock](read-lease.md)
 - [Meeting the failover targets](failover-targets.md)
 - [Telling a killed node from a stalled one](killed-nodes.md)
+- [A fully booked cluster through a kill](booked-through-a-kill.md)
+- [Lost packets of lone requests](lossy-lone-requests.md)
 - [Where the main job's slowest 1% spend their time](main-job-tail.md)
 - [Avoiding a replica that is late](late-replicas.md)
 - [One health estimate for each shard](shard-health.md)
