@@ -73,8 +73,7 @@ bool BacklogLimit::is_exceeded(const Backlog& backlog, bool is_conforming, TimeP
 // standing queue cannot make up for that time.
 void BacklogLimit::record_acceptance(std::uint32_t block_count, TimePoint now) {
   accepted_block_count_ += block_count;
-  const Duration credit =
-      now < standing_queue_end_ ? kReservedLatencyMax : StallAllowance::kStallTimeMax;
+  const Duration credit = now < standing_queue_end_ ? kReservedLatencyMax : qos::kPromiseWindow;
   accepted_tag_.charge(block_count, now - credit);
   accepted_tag_.cancel_debt_after(now + kLatencyTarget + accepted_tag_.get_duration(block_count));
 }

@@ -13,18 +13,17 @@ constexpr double kKeptDemandMin = kLargeDemand / 4;
 
 // It gets more when a core with its stripes has this utilization.
 constexpr double kSaturatedUtilization = 0.85;
-// It gives some up when fewer cores would have had this utilization for kShrinkDelay.
+// It gives some up when fewer cores would have had this utilization for kResizeDelay.
 constexpr double kTargetUtilization = 0.6;
 // It gives up the last one below this sum, which is more than the home alone would have.
 constexpr double kSingleCoreUtilization = 0.8;
-constexpr Duration kShrinkDelay = 200ms;
+// Each move pauses the volume, so it also does not grow for this long after it has lost a helper.
+constexpr Duration kResizeDelay = 200ms;
 
 // A core is idle while its own volumes take less than the first share of it, which is 5,000 reads a
 // second, and stops helping above the second.
 constexpr double kIdleOwnShare = 0.01;
 constexpr double kContendedOwnShare = 0.03;
-// Each move pauses the volume, so it does not grow for this long after it has lost a helper.
-constexpr Duration kGrowthDelay = 200ms;
 
 // Only a volume without pieces moves stripes. It is paused for at most this long to get there.
 constexpr Duration kPauseTimeout = 50ms;
@@ -104,7 +103,7 @@ void CoreBalancer::release_contended_helpers() {
     }
     group.remove_claim(*next);
     next = helpers_.erase(next);
-    growth_time_ = now + kGrowthDelay;
+    growth_time_ = now + kResizeDelay;
   }
 }
 
@@ -125,7 +124,7 @@ std::size_t CoreBalancer::choose_helper_count(double demand) {
   if (demand < kKeptDemandMin || home_utilization + helper_utilization < kSingleCoreUtilization)
     needed_count = 0;
   shrink_time_ =
-      needed_count < helpers_.size() ? std::min(shrink_time_, now + kShrinkDelay) : kNever;
+      needed_count < helpers_.size() ? std::min(shrink_time_, now + kResizeDelay) : kNever;
   std::size_t count = helpers_.size();
   if (utilization_max >= kSaturatedUtilization && demand >= kLargeDemand * (1.0 + count) / 2) {
     shrink_time_ = kNever;

@@ -4,6 +4,7 @@
 
 #include "common/base/prefetch.h"
 #include "data_plane/client/request_data.h"
+#include "data_plane/qos/time_scales.h"
 #include "data_plane/qos/usage.h"
 
 namespace keel::client {
@@ -11,12 +12,10 @@ namespace {
 
 // A volume reports its cost to its balancer in steps of this size.
 constexpr Duration kReportedCostMin = 200us;
-// A stripe completes writes in order. So for this long after a small conforming request,
-constexpr Duration kShortWindowDuration = 500ms;
-// large conforming writes have only this much in flight for each stripe,
+// A stripe completes writes in order. So beside small conforming requests, large conforming writes
+// have only this much in flight for each stripe, until their wait shows that it is too little for
+// the reservation.
 constexpr std::uint32_t kShortWindowBlockCount = 2 * kChunkBlockCount;
-// unless they have waited this long, which shows that the window is too short for the reservation.
-constexpr Duration kShortWindowDelayMax = 20ms;
 
 // Pieces that have passed the submission gate and wait for credit or a view leave together after a
 // stall. With the gate's burst, this much of the caps stays within 5% of a second.
@@ -217,8 +216,8 @@ bool RequestPipeline::must_leave_room_for_small_requests() const {
   return active_block_count_ >= kShortWindowBlockCount * layout_.stripe_count &&
          queued_.get_budgeted_count() == 0 && first.is_conforming &&
          first.request.operation == Operation::kWrite && !admission_.are_writes_blocked() &&
-         now < burst_.get_last_budgeted_arrival() + kShortWindowDuration &&
-         now < first.timeline.arrival_time + kShortWindowDelayMax;
+         now < burst_.get_last_budgeted_arrival() + qos::kProtectionTime &&
+         now < first.timeline.arrival_time + qos::kReservationSkewMax;
 }
 
 // A submission does not know the time, so a request arrives with the poll that follows it.
@@ -246,7 +245,8 @@ bool RequestPipeline::prepare_next_slice() {
     return false;
   };
   // Requests for a stalled stripe must not hold the window for long.
-  if (const TimePoint deadline = queued_.get_first().timeline.arrival_time + kShortWindowDelayMax;
+  if (const TimePoint deadline =
+          queued_.get_first().timeline.arrival_time + qos::kReservationSkewMax;
       now < deadline && has_filled_burst_window())
     return wait_until(deadline);
   const Slice slice = get_next_slice(queued_.get_first());

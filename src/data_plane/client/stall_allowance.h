@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/time.h"
+#include "data_plane/qos/time_scales.h"
 
 namespace keel::client {
 
@@ -10,11 +11,8 @@ namespace keel::client {
 // backlog takes time to drain, and it expires at the rate of the clock.
 class StallAllowance {
  public:
-  // Longer stalls count as this long.
-  static constexpr Duration kStallTimeMax = 1s;
-
   void record_stall(Duration length, TimePoint now) {
-    end_ = std::max(end_, now + kFactor * std::min(length, kStallTimeMax));
+    end_ = std::max(end_, now + kFactor * std::min(length, qos::kPromiseWindow));
   }
   Duration get_duration(TimePoint now) const { return std::max(end_, now) - now; }
 

@@ -6,6 +6,7 @@
 #include "data_plane/qos/rate_tag.h"
 #include "data_plane/qos/rate_window.h"
 #include "data_plane/qos/settings.h"
+#include "data_plane/qos/time_scales.h"
 
 namespace keel::qos {
 
@@ -42,15 +43,13 @@ class ArrivalCurve {
  private:
   // Below kReservationMargin, so that a backlogged volume that gets only its reservation is bulk.
   static constexpr double kRateMargin = 1.03;
-  // A larger burst than the reservation of this time is not well-behaved.
-  static constexpr Duration kBurstTimeMax = 1s;
   // The margin repays this within the second after which a volume is well-behaved again.
   static constexpr Duration kDebtMax = 30ms;
 
   struct TokenBucket {
     void set_limits(double blocks_per_second, std::uint32_t burst_block_count) {
       tag.set_rate(blocks_per_second);
-      burst_time = std::min(tag.get_duration(burst_block_count), kBurstTimeMax);
+      burst_time = std::min(tag.get_duration(burst_block_count), kPromiseWindow);
       window.set_limit(static_cast<std::uint64_t>(blocks_per_second * ((burst_time + 1.0s) / 1s)));
     }
     // Returns whether the bucket held the blocks, apart from those of one small request.

@@ -8,6 +8,7 @@
 #include "common/io/poller.h"
 #include "data_plane/qos/burst_tracker.h"
 #include "data_plane/qos/priority.h"
+#include "data_plane/qos/time_scales.h"
 
 namespace keel::qos {
 
@@ -63,7 +64,7 @@ class CoreScheduler final : public io::Poller {
   }
 
   // Keeps steps short for a while, because a request may arrive that must not wait.
-  void request_short_steps() { short_steps_end_ = get_time() + kShortStepsDuration; }
+  void request_short_steps() { short_steps_end_ = get_time() + kProtectionTime; }
   bool has_short_steps() const { return get_time() < short_steps_end_; }
   // Returns the multiple of kStepCost that a step may take. Longer steps need fewer system calls.
   unsigned get_step_scale() const { return has_short_steps() ? 1 : kLongStepScale; }
@@ -82,7 +83,6 @@ class CoreScheduler final : public io::Poller {
  private:
   using JobSet = boost::intrusive::multiset<Job, boost::intrusive::constant_time_size<false>>;
 
-  static constexpr Duration kShortStepsDuration = 500ms;
   static constexpr unsigned kLongStepScale = 4;
 
   bool is_runnable(const Job& job) const {

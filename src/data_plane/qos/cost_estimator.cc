@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/base/geometry.h"
+#include "data_plane/qos/time_scales.h"
 
 namespace keel::qos {
 namespace {
@@ -15,7 +16,6 @@ constexpr int kBudgetPercent = 90;
 constexpr int kBudgetPercentMin = 50;
 constexpr double kOverheadFactor = 1.25;  // Of the mean, because the overhead has a tail too.
 constexpr int kAveragedOverheadCount = 256;
-constexpr Duration kPriorityLifetime = 1s;
 
 // Optional requests that take less than this fraction of the device's time do not affect its p99.
 constexpr int kNegligibleShareDivisor = 64;
@@ -54,7 +54,7 @@ CostEstimator::CostEstimator(const CostModel& model)
                     : 1),
       target_min_(3 * model.saturation_cost + 2 * model.get_write_cost(kChunkBlockCount)),
       regulators_{LoadRegulator{load_max_}, LoadRegulator{load_max_}},
-      priority_(kPriorityLifetime) {}
+      priority_(kPromiseWindow) {}
 
 void CostEstimator::advance_time(TimePoint now) {
   clock_.advance_time(now);

@@ -1,6 +1,7 @@
 #include "data_plane/qos/load_regulator.h"
 
 #include <algorithm>
+#include "data_plane/qos/time_scales.h"
 
 namespace keel::qos {
 namespace {
@@ -32,11 +33,9 @@ constexpr unsigned kShortRunLength = 8;
 constexpr unsigned kLongRunLength = 500;
 constexpr double kOutlierRunGain = 4;
 
-constexpr Duration kActivityTimeout = 1s;
-
 }  // namespace
 
-bool LoadRegulator::is_active(TimePoint now) const { return now < sample_time_ + kActivityTimeout; }
+bool LoadRegulator::is_active(TimePoint now) const { return now < sample_time_ + kPromiseWindow; }
 
 void LoadRegulator::record_baseline_sample(Duration latency, Duration target, TimePoint now) {
   sample_time_ = now;

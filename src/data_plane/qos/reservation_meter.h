@@ -6,6 +6,7 @@
 #include "common/base/time.h"
 #include "data_plane/qos/rate_tag.h"
 #include "data_plane/qos/settings.h"
+#include "data_plane/qos/time_scales.h"
 
 namespace keel::qos {
 
@@ -28,16 +29,11 @@ class ReservationMeter {
   // Charges a request that has waited since `arrival_time`. As in mClock, a flow keeps the
   // reservation that it has missed while it was backlogged.
   void record_request(std::uint32_t block_count, TimePoint arrival_time, TimePoint now) {
-    tag_.charge(block_count, std::max(arrival_time - kIdleCredit, now - kCreditMax));
-    tag_.cancel_debt_after(now + kDebtMax + tag_.get_duration(block_count));
+    tag_.charge(block_count, std::max(arrival_time - kIdleCredit, now - kCatchUpTime));
+    tag_.cancel_debt_after(now + kReservationSkewMax + tag_.get_duration(block_count));
   }
 
  private:
-  // A backlogged flow makes up for at most this time.
-  static constexpr Duration kCreditMax = 20 * kIdleCredit;
-  // Service above the reservation postpones it by at most this time and one request.
-  static constexpr Duration kDebtMax = 4 * kIdleCredit;
-
   RateTag tag_;
 };
 

@@ -5,13 +5,11 @@
 
 #include "common/base/assert.h"
 #include "common/base/geometry.h"
+#include "data_plane/qos/time_scales.h"
 
 namespace keel::qos {
 namespace {
 
-// How much unused reservation or limit a flow keeps. It absorbs the bursts of Poisson arrivals
-// below the reservation, and it exceeds the bursts of both cap gates.
-constexpr Duration kCredit = 100ms;
 // Pauses that are shorter than an iteration of the polling loop add up, instead of each taking one.
 constexpr Duration kPauseCredit = 200us;
 // A light flow resumes this soon after the heavier ones have stopped.
@@ -20,16 +18,11 @@ constexpr Duration kScaledPauseMax = 50ms;
 // A flow regains its limit this soon after the flows that share it have stopped.
 constexpr Duration kSharedLimitDebtMax = 500ms;
 
-// How far service outside a phase can postpone that phase. The bounds keep a false counter from
-// overflowing a tag, and past excess from starving a volume whose load moves. The first is below
-// the margin of one second, so the window in which the load moves still meets the reservation.
-// A large reservation gets less, and so keeps most of that margin for stalls. Together with
-// kTurnLeadMax, it also bounds the wait of a request on a saturated shard.
-constexpr Duration kShiftedDebtMax = 20ms;
+// Service outside the shifted phase postpones it by at most kReservationSkewMax. That keeps a false
+// counter from overflowing a tag, and past excess from starving a volume whose load moves. A large
+// reservation gets less, down to this, and so keeps most of its margin for stalls.
 constexpr Duration kShiftedDebtMin = 5ms;
 constexpr std::uint64_t kShiftedDebtRequestCount = 64;
-// Bounds Flow::total_service_tag_, which only orders.
-constexpr Duration kTotalServiceDebtMax = 1s;
 constexpr std::int64_t kWeightDebtRequestCountMax = 1024;
 
 // Reservations can exceed the capacity of a shard that has skewed load or has slowed down. One
@@ -38,9 +31,6 @@ constexpr std::int64_t kWeightDebtRequestCountMax = 1024;
 constexpr int kReservedRunCostFactor = 32;
 constexpr Duration kUnreservedWaitMax = 5ms;
 
-// Conforming requests go ahead of base shares for this long. That covers their bursts. If it is not
-// enough, skew has put more on the shard than it can serve, and the tags alone decide.
-constexpr Duration kBaseDelayMax = 20ms;
 // A tag of conforming_heap_ has the priority above a counter of this many bits.
 constexpr unsigned kTurnBitCount = 46;
 constexpr std::uint64_t kTurnMask = (std::uint64_t{1} << kTurnBitCount) - 1;
@@ -67,12 +57,10 @@ constexpr Duration kWeightCreditMax = 4 * kCreditPerWeight;
 // and the requests of a longer turn share a packet. See journal/lone-requests.md.
 constexpr std::size_t kFlowsPerTurnBlock = 16;
 constexpr std::size_t kTurnBlockCountMax = 8;
-// A backlogged flow has no unused reservation, so such a turn may take this much of it in advance.
-constexpr Duration kTurnLeadMax = 20ms;
 
 Duration get_shifted_debt_max(const RateTag& tag, const ScheduledRequest& request) {
   return std::clamp(tag.get_duration(kShiftedDebtRequestCount * request.block_count),
-                    kShiftedDebtMin, kShiftedDebtMax);
+                    kShiftedDebtMin, kReservationSkewMax);
 }
 
 // Remote service arrives only with a request. So the bound must cover the time between two requests
@@ -82,7 +70,7 @@ Duration get_total_service_debt_max(const RateTag& tag, const ScheduledRequest& 
   const auto block_count =
       static_cast<std::uint64_t>(2 * request.block_count / policy.stripe_share);
   return std::clamp(tag.get_duration(block_count), get_shifted_debt_max(tag, request),
-                    kTotalServiceDebtMax);
+                    kPromiseWindow);
 }
 
 UsageMeter::Charge get_charge(const ScheduledRequest& request) {
@@ -154,7 +142,7 @@ void Scheduler::enqueue(Flow& flow, ScheduledRequest& request, TimePoint now) {
   if (&flow.get_first_request() != &request) return;
   // A client's flow is empty after each dispatch, even if its volume has a backlog.
   const TimePoint turn_time = role_ == SchedulerRole::kClient ? flow.turn_time_ : kImmediately;
-  schedule_flow(flow, std::max(now - kCredit, turn_time), now);
+  schedule_flow(flow, std::max(now - kCatchUpTime, turn_time), now);
 }
 
 bool Scheduler::try_dispatch_on_arrival(Flow& flow, ScheduledRequest& request, TimePoint now) {
@@ -218,7 +206,8 @@ Flow& Scheduler::select_flow(const auto& heap, std::uint64_t tag_max) const {
 }
 
 ScheduledRequest* Scheduler::dispatch(TimePoint now, Phase last_phase) {
-  const std::uint64_t turn_tag_max = to_tag(now + kTurnLeadMax);
+  // A backlogged flow has no unused reservation, so a long turn takes some of it in advance.
+  const std::uint64_t turn_tag_max = to_tag(now + kReservationSkewMax);
   if (get_first_time(base_heap_) <= now) {
     return dispatch_first_request(select_flow(base_heap_, turn_tag_max), Phase::kBase, now);
   }
@@ -298,8 +287,10 @@ void Scheduler::check_guarantees(TimePoint now) {
   if (get_guarantee_time() > now) guarantees_met_time_ = now;
 }
 
+// Conforming requests go ahead of base shares for long enough to cover their bursts. After that,
+// skew has put more on the shard than it can serve, and the tags alone decide.
 bool Scheduler::has_overdue_guarantee(TimePoint now) const {
-  return now - guarantees_met_time_ > kBaseDelayMax && get_guarantee_time() <= now;
+  return now - guarantees_met_time_ > kReservationSkewMax && get_guarantee_time() <= now;
 }
 
 TimePoint Scheduler::get_next_dispatch_time(Phase last_phase) const {
@@ -376,7 +367,7 @@ ScheduledRequest* Scheduler::dispatch_first_request(Flow& flow, Phase phase, Tim
 void Scheduler::charge_request(Flow& flow, ScheduledRequest& request, Phase phase, TimePoint now) {
   request.phase = phase;
   const std::uint32_t block_count = request.block_count;
-  const TimePoint earliest_start = now - kCredit;
+  const TimePoint earliest_start = now - kCatchUpTime;
 
   const bool is_exempt_view_change =
       request.is_view_change && flow.view_change_tag_.get_time() <= now;

@@ -20,8 +20,8 @@ constexpr double kCapTolerance = 1.03;
 // Shards learn of each other's shifted service late, so a compliant total is not exact.
 constexpr double kReservationTolerance = 1.5;
 
+// An idle account is kept for as long.
 constexpr Duration kDemotionTime = 1min;
-constexpr Duration kIdleTimeout = 1min;
 
 // Returns whether the usage now exceeds what a compliant holder can cause.
 bool charge_tag(TimePoint& tag, std::uint32_t usage_us, double tolerance, TimePoint now) {
@@ -63,9 +63,9 @@ Restriction UsageAuditor::audit_lease(const LeaseUsage& lease, TimePoint now) {
 
 void UsageAuditor::erase_idle_accounts(TimePoint now) {
   if (now < erase_time_) return;
-  erase_time_ = now + kIdleTimeout;
+  erase_time_ = now + kDemotionTime;
   absl::erase_if(accounts_,
-                 [&](const auto& entry) { return entry.second.report_time + kIdleTimeout < now; });
+                 [&](const auto& entry) { return entry.second.report_time + kDemotionTime < now; });
 }
 
 }  // namespace keel::qos

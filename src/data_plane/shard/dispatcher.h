@@ -108,7 +108,7 @@ class Dispatcher {
   qos::CostEstimator cost_estimator_;
   BatchingPolicy batching_policy_;
   GrowthQueue growth_queue_;
-  qos::RecentPriority tightest_tier_{500ms};
+  qos::RecentPriority tightest_tier_{qos::kProtectionTime};
   qos::Job bulk_job_{[this] { return start_bulk_tasks(); }};
   IntrusiveList<CommitWaiter, CommitWaiter> commit_waiters_;  // By commit index.
 };

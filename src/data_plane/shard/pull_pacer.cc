@@ -2,13 +2,11 @@
 
 #include <algorithm>
 #include <utility>
+#include "data_plane/qos/time_scales.h"
 
 namespace keel::shard {
 namespace {
 
-// Makes up for late timers and brief stalls of a source. It also bounds the queue that recovery
-// causes on a link that cannot carry its reservation.
-constexpr Duration kCredit = 15ms;
 // The pulls that were outstanding when a pause began must not prolong it by seconds.
 constexpr Duration kPauseMax = 100ms;
 constexpr std::uint32_t kReservedPullBlockCountMin = 2;
@@ -80,8 +78,9 @@ void PullPacer::send_next_pull() {
 void PullPacer::send_pull(Pull& pull, Source& source) {
   const TimePoint now = timers_.get_time();
   if (outstanding_block_count_ == 0) busy_start_ = now;
+  // This bounds the queue that recovery causes on a link that cannot carry its reservation.
   const std::uint64_t reserved_block_count_max =
-      reservation_iops_ * (pull.get_base_round_trip() + kCredit) / 1s;
+      reservation_iops_ * (pull.get_base_round_trip() + qos::kRecoveryCredit) / 1s;
   pull.is_reserved_ = reservation_meter_.get_due_time() <= now &&
                       source.reserved_block_count <= reserved_block_count_max;
   if (pull.is_reserved_) {
@@ -94,7 +93,7 @@ void PullPacer::send_pull(Pull& pull, Source& source) {
   pull.source_ = &source;
   source.outstanding_block_count += pull.paced_block_count_;
   outstanding_block_count_ += pull.paced_block_count_;
-  tag_.charge(pull.paced_block_count_, now - kCredit);
+  tag_.charge(pull.paced_block_count_, now - qos::kRecoveryCredit);
   pull.send_request(pull.paced_block_count_, pull.is_reserved_);
 }
 

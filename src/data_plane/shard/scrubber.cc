@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "data_plane/qos/time_scales.h"
 #include "data_plane/shard/full_store_capacity.h"
 
 namespace keel::shard {
@@ -14,8 +15,6 @@ constexpr std::size_t kBlocksPerRead = 4;
 constexpr Duration kLagMin = 10ms;
 // A nearly empty store must not plan so long a pause that it misses its own growth.
 constexpr Duration kTimePerBlockMax = 1s;
-// The scrubber makes up for delays of up to this time, so late timers do not lower its rate.
-constexpr Duration kBacklogMax = 100ms;
 constexpr Duration kUpdateIntervalMax = 1min;
 // A listing with a temporary read error is repeated at this interval, until the timeout.
 constexpr Duration kListRetryInterval = 1s;
@@ -71,7 +70,8 @@ void Scrubber::continue_pass() {
     return context_.timers.schedule(timer_, next_update_time_);
   }
   const std::uint32_t cost = start_next_operation();
-  next_operation_time_ = std::max(next_operation_time_, now - kBacklogMax) + cost * time_per_block_;
+  next_operation_time_ =
+      std::max(next_operation_time_, now - qos::kCatchUpTime) + cost * time_per_block_;
 }
 
 // Consecutive failed listings share one timeout, so that a failing device cannot stop the pass.

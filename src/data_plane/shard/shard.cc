@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "data_plane/qos/time_scales.h"
 #include "data_plane/shard/client_connection.h"
 #include "data_plane/shard/media_monitor.h"
 #include "data_plane/shard/scrubber.h"
@@ -15,14 +16,13 @@ constexpr qos::FlowPolicy kHandshakePolicy{
 // A limit that equals the reservation must still leave a margin for it. Margin and credit together
 // keep every second within 1.05 times the limit.
 constexpr double kRecoveryLimitMargin = 1.02;
-constexpr Duration kRecoveryLimitCredit = 15ms;
 
 // Returns the blocks per second at which no second exceeds budget.limit_iops, although it can also
 // hold the credit and one transfer.
 double get_recovery_rate(const RecoveryBudget& budget) {
   const auto limit_iops = static_cast<double>(budget.limit_iops);
   const double block_count = std::max(limit_iops - kChunkBlockCount, limit_iops / 2);
-  return std::max<double>(block_count / ((1.0s + kRecoveryLimitCredit) / 1s),
+  return std::max<double>(block_count / ((1.0s + qos::kRecoveryCredit) / 1s),
                           kRecoveryLimitMargin * static_cast<double>(budget.reservation_iops));
 }
 
@@ -97,7 +97,7 @@ class PollingShard final : public Shard {
                 .settings = {.reservation_iops = budget.reservation_iops,
                              .limit_bytes_per_second =
                                  static_cast<std::uint64_t>(limit_iops * kBlockBytes)},
-                .limit_credit = kRecoveryLimitCredit,
+                .limit_credit = qos::kRecoveryCredit,
                 .has_shared_limit = true});
   }
 

@@ -3,15 +3,13 @@
 #include <algorithm>
 
 #include "common/base/geometry.h"
+#include "data_plane/qos/time_scales.h"
 
 namespace keel::qos {
 namespace {
 
-// A flow makes up a delay of this length while it stays backlogged.
-constexpr Duration kBacklogCredit = 100ms;
 // How far the service of other shards can postpone each tag.
 constexpr Duration kReservationDebtMax = 40ms;
-constexpr Duration kLimitDebtMax = 1s;
 constexpr std::int64_t kWeightDebtRequestCountMax = 1024;
 
 }  // namespace
@@ -50,8 +48,8 @@ void TextbookScheduler::charge_remote_service(FlowState& state, const ScheduledR
   const std::int64_t block_count = state.delta.advance_to(counters.delta);
   state.reservation_tag.charge_until(state.rho.advance_to(counters.rho), now + kReservationDebtMax);
   state.request_limit_tag.charge_until(state.request_count.advance_to(counters.request_count),
-                                       now + kLimitDebtMax);
-  state.byte_limit_tag.charge_until(block_count * kBlockBytes, now + kLimitDebtMax);
+                                       now + kPromiseWindow);
+  state.byte_limit_tag.charge_until(block_count * kBlockBytes, now + kPromiseWindow);
   charge_weight(state, request.cost / std::max(request.block_count, 1U) * block_count,
                 request.cost);
 }
@@ -91,7 +89,7 @@ ScheduledRequest* TextbookScheduler::dispatch_first_request(FlowState& state, Ph
                                                             TimePoint now) {
   ScheduledRequest& request = take_front(state.requests);
   request.phase = phase;
-  const TimePoint earliest_start = now - kBacklogCredit;
+  const TimePoint earliest_start = now - kCatchUpTime;
   if (phase == Phase::kShifted) {
     state.reservation_tag.charge(request.block_count, earliest_start);
     state.rho.record_local_service(request.block_count);
