@@ -109,8 +109,9 @@ did not grow with the queue, so a growing queue was underestimated.
 | | Why |
 |---|---|
 | Beside a node whose CPU or link stalls, the longest request took 68 and 41 ms, for a target of 10 | Not traced |
-| Twelve importing cores on 1 Gbit/s give a neighbor 5.0 ms | A window below one packet needs pacing |
-| Forty volumes that burst on one core: 21 ms, from 25 | Their 2,560 writes cost that core 7.7 ms, above the budget |
+| Twelve importing cores on 1 Gbit/s give a neighbor 5.0 ms, and 24 give it 8.9 | Their 72 smallest windows alone are 4.7 ms of that link. A window below one packet needs pacing in both directions. It was not built, because a foreign queue also drives windows to their minimum |
+| At twice a link's rate, 89% of its writes complete in the first 2 s | The test's reservation is four times the link, so all writes pass the window, and spend 403 ms in the network. A reservation that equals the link gives 88%, and half of it gives 97% and 60 ms |
+| Forty volumes that burst on one core: 8.7 ms, from 25 | Their 2,560 writes cost that core 7.7 ms, above the budget of 5 |
 | A program that sleeps between polls finds a silent node after 6 sleeps, from 19 | Each round takes a poll |
-| `LargeWriteTest`, and a cap with rare polls | [The order of an NBD stream](bugs/small-requests-wait-behind-own-large-write.md) and [the gate's burst](bugs/timer-poll-misses-reservation-near-cap.md), which no transport changes |
-| `src/data_plane` has 168 named durations, from 220 in b1c60a04; the aim was half | 56 are in `qos`. Those of `replication` and `client` are mostly protocol timeouts and CPU costs |
+| `LargeWriteTest`, and a cap with polls every 50 ms, which completes 3,959 of 8,000 requests | [The order of an NBD stream](bugs/small-requests-wait-behind-own-large-write.md) and [the gate's burst](bugs/timer-poll-misses-reservation-near-cap.md), which no transport changes |
+| The request path has about 140 named durations, from 210 in b1c60a04; the aim was half | `qos/time_scales.h` has replaced 19 that had equal values and meanings with five. Most others are CPU costs, protocol timeouts and the constants of separate regulators, so merging them would change behavior |

@@ -1,6 +1,6 @@
 # A queue in a shard delayed the detection of its failure by seconds
 
-Partly fixed. `LearnedTimeoutTest` reproduces the delay on simulated time. The long requests in an overload remain.
+Partly fixed. `LearnedTimeoutTest` reproduces the delay on simulated time.
 
 `bench/fan-in --case backlog` had not run since the switch of the transport. It accepted requests of 1,432 ms, and some volumes completed
 nothing for a second after the kill. [Switches and traces](../experiments/backlog-switches.patch) separated the two. All figures are single runs on 32-vCPU guests.
@@ -30,10 +30,10 @@ use the same timeout, and a verdict takes several. On a short path it is now at 
 
 The better design is probably a separate timeout for probes, which a shard answers at once.
 
-## The overload (open)
+## The overload
 At its start, a volume accepts up to 650 requests, which then wait in the client. A trace showed that they count as within the reservation, of which an idle volume
 saves a second. Those are refused only in a standing queue. But gaps of 50 to 300 ms between completions count as stalls, and excuse four times as long.
-Both rules came with [the flow control](../flow-control.md). Why a saturated shard leaves such gaps was not traced.
+Both rules came with [the flow control](../flow-control.md). [A later trace](../backlogged-clients.md) found why a saturated shard leaves such gaps, and fixed it.
 
 | Variant | Longest request, ms | The same on a busy machine | `data_plane_test` |
 |---|---|---|---|
@@ -41,7 +41,7 @@ Both rules came with [the flow control](../flow-control.md). Why a saturated sha
 | An unused reservation is saved for 10 ms (1024) | 2,111 with steal time, 700 | 117 | Passes |
 | Only the core's own stalls excuse a queue (2048) | 150 | 114 | Four tests of stalls and congestion fail |
 
-Neither was kept. The next attempt should tell a stall from a saturated shard, for example by whether other packets have arrived during the gap.
+Neither was kept.
 The peak of this case also varies from 177,000 to 403,000 IOPS between runs, with and without the bound. Below 240,000 it cannot meet the reservations.
 
 ## A fully booked cluster

@@ -57,6 +57,10 @@ MessageId ServerConnection::send_reply(HeadParts head, const Buffer& data,
 
 bool ServerConnection::is_server_saturated() const { return get_time() < server_.saturation_end_; }
 
+bool ServerConnection::has_server_many_clients() const {
+  return server_.active_connection_count_ >= kActiveConnectionCountStep;
+}
+
 void ServerConnection::close() {
   if (std::exchange(is_closed_, true)) return;
   send_control_packet(PacketType::kClose, path_);

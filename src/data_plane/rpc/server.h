@@ -42,6 +42,8 @@ class ServerConnection final : public Connection {
   MessageId send_reply(HeadParts head, const Buffer& data, const SendOptions& options);
   // Whether the packets of many clients have recently arrived faster than the core has read them.
   bool is_server_saturated() const;
+  // Whether at least 64 connections of the server have recently sent a request.
+  bool has_server_many_clients() const;
   // The client has proved a credential for get_binding(). Until then, the connection expires early
   // and is the first to be evicted.
   void mark_authenticated() { is_authenticated_ = true; }

@@ -16,9 +16,13 @@ wire::Flags get_trim_flags(const store::StoreUsage& usage, const HostedMember& m
 // anyway therefore waits as long for shared packets, unless it may still keep the tightest budget.
 // See journal/backlogged-clients.md.
 Duration get_saturation_slack(const Session& session) {
-  const bool is_queued =
-      session.queue_time > rpc::kLongRoundTrip && session.connection->is_server_saturated();
-  return is_queued ? std::min(session.queue_time, transport::kSlackMax) : Duration{};
+  if (session.queue_time <= rpc::kLongRoundTrip) return {};
+  if (session.connection->is_server_saturated())
+    return std::min(session.queue_time, transport::kSlackMax);
+  // Once the queue is in the scheduler, the port of a saturated core may have none.
+  const bool is_long_queue = session.queue_time >= transport::kSlackMax;
+  return is_long_queue && session.connection->has_server_many_clients() ? transport::kSlackMax
+                                                                        : Duration{};
 }
 
 }  // namespace

@@ -171,5 +171,28 @@ TEST(FullyBookedKillTest, RequestsOfAtMost30MsMissTheirBudget) {
   EXPECT_LE(1000 * late_count / kTotalIops, 30);
 }
 
+// The devices are the limit here, so the shards' ports have no queue.
+TEST(LongQueueTest, RequestsSharePacketsOnlyOnAShardWithManyClients) {
+  const auto count_packets_per_read = [](std::size_t volume_count) {
+    TestCluster cluster{std::uint64_t{512} << 20, /*log_bytes=*/32 << 20, make_slow_profile(8)};
+    std::deque<LoadedVolume> volumes;
+    while (volumes.size() < volume_count) {
+      volumes.emplace_back(
+          cluster, VolumeId{1 + volumes.size()}, qos::Settings{.reservation_iops = 4000},
+          /*p99_budget=*/5ms, LoadedVolumeOptions{.working_set_bytes = 3 * kChunkBytes});
+    }
+    cluster.loop.run_for(2s);  // Afterwards, requests conform again.
+    for (LoadedVolume& volume : volumes) volume.set_load({.depth = 24, .read_share = 1});
+    cluster.loop.run_for(100ms);
+    const shard::Shard& shard = *cluster.get_node(0).shard;
+    const double packet_count = shard.get_network_statistics().server.received_packet_count;
+    const double read_count = shard.get_statistics().read_count;
+    cluster.loop.run_for(200ms);
+    return (shard.get_network_statistics().server.received_packet_count - packet_count) /
+           (shard.get_statistics().read_count - read_count);
+  };
+  EXPECT_LE(count_packets_per_read(72), 0.6 * count_packets_per_read(60));
+}
+
 }  // namespace
 }  // namespace keel::data_plane_test
