@@ -136,15 +136,45 @@ change to the detection. The gains of the two changes were not separated, but on
 The second pair had saturated machines, and gained nothing but fewer refusals; its p99 is worse. That rule also shared less at lower loads, so
 long paths keep theirs. **The fix has not run on 400 machines.**
 
-## What to fix next
+## Epoch checks on a network with jitter
 
-1. **Confirm the fix at full size,** and record the connections' base round trips. It should recover most of the missing 405,000 IOPS, unless
-   the tunnels then saturate: bare packets completed 5.82 million at 2.6 datagrams.
-2. **Epoch checks at low rates.** Keel's p50 at 1.5 million equals that of bare packets with checks, so they are the whole factor of 1.8.
-   A read waits for the slower of two exchanges, and they are 1.4 of 3.8 datagrams.
-3. **Slow machines that are not silent.** A starved client fell 14 s behind, although the probe's p99 stayed below 0.4 s on every machine.
-   Fewer packets help it, as above. A starved node is either kept, and delays the writes of busy volumes on other machines, or left and
-   synced again and again: two such nodes received 54 and 69 MB in a minute.
-4. **Probes** were 6 to 15 for 100 requests without a fault. [A later change](bugs/probe-storm.md) delays them on long paths, and another lets a starved client learn its round trip.
-5. **The last 10 s of a rack's return.**
-6. **The queue in the client,** 11 ms at the peak. Overlapping requests, credit and the congestion window are not told apart yet.
+At 1.5 million IOPS, Keel's p50 equalled that of bare packets with checks. Without clocks, a read must hear from a majority after its submission,
+or a takeover through the other members would go unnoticed. So only the choice of members and the sharing of checks remain.
+
+The question for 32 machines, whose stolen CPUs and tunnels one machine lacks: how much of the factor of 1.8 do those two remove, what is the floor
+without any check, and do the probes cost latency? For 400: does the result hold there, and does the fix above recover the missing IOPS?
+
+**The cause was partly a bug.** A check avoided a member with a queue above 125 µs. On this network every member has one, so the check went to the
+quorum: to the very replica that the read had avoided. Every read thus waited for the slower replica, like a write.
+
+[One build](experiments/epoch-check-targets.patch) had all variants, on 32 machines without an injected delay. In a first run they alternated in phases of 3 s, and
+one variant's p50 varied by 20% with the stolen time, which hid all but the largest effects. In the second, the five clients of each machine ran five variants
+*at the same time*, in rotation, which resolves 1%. Two of its machines had 2 vCPUs, like the fleet's starved ones. Each cell is the geometric mean of the
+volumes' quantiles, weighted by requests, relative to the chosen variant in the same phases. No block was wrong.
+
+| Variant | At 3,750 IOPS a node: p50; p99 | At 11,000 | Verdict |
+|---|---|---|---|
+| As before | 1.07; 1.10, and again 1.10; 1.12 | 1.03; 1.07 | |
+| Only the check goes to the member with the shortest typical round trip | 1.01; 1.08 | | |
+| **The read too** | 1; 1 | 1; 1 | Kept |
+| The typical round trip is a geometric mean of 32 samples; of 128; **a mean of 32 that limits outliers** | p50 of 1; 1.01; 1.00 | | A stall cannot distort the last |
+| Reads compare whole round trips, and not queues | 0.99; 0.99 | | It would overload a near replica beyond its booking |
+| **A settled write confirms earlier reads, and a read behind a write shares the next confirmation** | 0.99; 0.99 | 0.98; 0.95 | Kept |
+| And a check waits half a round trip for the volume's next read or write | 1.01; 0.99 | 1.03; 0.98 | It saved 3% of the datagrams, and 6% at 15,000. Not kept |
+| **The timeout includes four typical queues** | 0.99; 1.00 | 1.00; 1.00 | Kept, for its fewer probes |
+| Both other members get a check | About 1.2 in the first run | | 22% more datagrams |
+| No checks, which is unsafe | 0.91; 0.98 | | The floor |
+
+Those ratios omit what a variant saves the other clients. So whole clusters also alternated, seven times each, at 3,750 IOPS a node:
+
+| Median of the phases | The median machine's p50, ms | p99 | The last machine's p99 | Probes in 1,000 requests |
+|---|---|---|---|---|
+| As before | 2.87 (2.77 to 3.00) | 86 | 259 | 104 |
+| Reads and checks by the typical round trip | 2.41 (2.31 to 2.87) | 31 | 68 | 51 |
+| And the longer timeout | 2.47 (2.28 to 2.61) | 28 | 65 | 17 |
+| Or a sharing delay of up to 48 ms in place of 16 | 2.41 (2.34 to 2.80) | 34 | 96 | 74 |
+| Bare packets; with checks, in one phase each | 1.59; 2.41 | | 15; 37 | |
+
+The starved machines gain most, because their nodes no longer get the checks of all the reads that avoid them. At 11,000 IOPS they still completed
+only half of their load, with no idle CPU time. The longer timeout first failed two tests of saturated local links, by 2 and 3%, so it applies neither
+there nor beside bulk requests.

@@ -69,7 +69,10 @@ class Piece : public replication::StripeOperation,
   bool can_follow(const Piece& earlier) const;
   // Replaces start(): the read takes the data of `write_piece` when that is acknowledged. Later
   // writes need not wait for it, so a hot block costs no round trip for each change of operation.
-  void follow(Piece& write_piece) { write_piece.followers_.push_back(*this); }
+  void follow(Piece& write_piece) {
+    holder_.record_follower(*this);
+    write_piece.followers_.push_back(*this);
+  }
   std::uint32_t get_stripe_index() const { return descriptor_.stripe_index; }
 
   std::uint64_t number = 0;            // Rises with the order of submission.

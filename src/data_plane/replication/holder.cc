@@ -73,7 +73,7 @@ Holder::Holder(const HolderBinding& binding, const wire::StripeGrant& grant)
       bypass_(group_, context_->buffer_pool, context_->hedge_budget),
       reads_(group_, repair_, binding.confirmations, context_->hedge_budget),
       combined_reads_(group_, reads_),
-      writes_(group_, recovery_, bypass_),
+      writes_(group_, recovery_, bypass_, reads_.get_confirmer()),
       snapshots_([this](StripeOperation& operation) { submit(operation); },
                  [this] { request_step(); }),
       witness_replacement_(group_),

@@ -68,6 +68,10 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
 
   // Queues `operation`. Overlapping writes take effect in the order of submission.
   void submit(StripeOperation& operation);
+  // See ReadConfirmer::record_follower.
+  void record_follower(StripeOperation& operation) {
+    reads_.get_confirmer().record_follower(operation);
+  }
   // Sends what it can.
   void send_requests();
 

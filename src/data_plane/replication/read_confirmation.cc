@@ -23,10 +23,35 @@ bool can_check(const MemberLink& link) {
          (link.channel.has_credit() || link.checked_read_count <= link.confirmed_read_count);
 }
 
+// Returns a measure of the time that a check would take. On a short path, it only tells a shard
+// whose packets wait. On a long one, it counts half if the check would share a waiting packet.
+Duration get_check_cost(const MemberLink& link, bool is_in_quorum, bool is_lone_bulk_read) {
+  const Duration round_trip = get_long_round_trip(link);
+  if (round_trip == Duration{}) {
+    const bool is_busy =
+        !is_lone_bulk_read && link.channel.get_queue_delay() > kAvoidedQueueDelayMin;
+    return is_busy ? kAvoidedQueueDelayMin : Duration{};
+  }
+  const bool shares_packet =
+      link.channel.get_connection()->is_path_long() && !link.channel.needs_new_packet();
+  return round_trip / (shares_packet ? 2 : 1) + (is_in_quorum ? Duration{} : kAvoidedQueueDelayMin);
+}
+
 }  // namespace
+
+Duration get_long_round_trip(const MemberLink& link) {
+  const Duration round_trip = link.channel.get_connection()->get_window().get_typical_round_trip();
+  return round_trip >= rpc::kLongRoundTrip ? round_trip : Duration{};
+}
+
+// It shares the number of the next read, so that it causes no check of its own.
+void ReadConfirmer::record_follower(StripeOperation& operation) const {
+  operation.read_number_ = volume_.submitted_count + 1;
+}
 
 // A snapshot never changes, so its reads count as confirmed.
 void ReadConfirmer::record_submission(StripeOperation& operation) {
+  if (needs_no_request(operation)) return;
   const bool is_read_only = group_.get_grant().capability.is_read_only != 0;
   operation.read_number_ = is_read_only ? 0 : ++volume_.submitted_count;
 }
@@ -47,15 +72,37 @@ void ReadConfirmer::record_hedge(const StripeOperation& operation) {
 void ReadConfirmer::record_result(StripeOperation& operation, MemberLink& replica,
                                   qos::Phase phase) {
   record_answer(replica, operation.read_number_);
-  if (operation.read_number_ <= volume_.confirmed_count)
-    return operation.on_completion(StatusCode::kOk, phase);
+  if (complete_or_wait(operation, replica, phase)) request_confirmation(operation, replica);
+}
+
+// No shard serves it, so it uses none of the reservation.
+void ReadConfirmer::await_confirmation(StripeOperation& operation) {
+  operation.send_time = group_.get_time();
+  complete_or_wait(operation, group_.get_link(group_.get_quorum().get_slots().front()),
+                   qos::Phase::kWeight);
+}
+
+bool ReadConfirmer::complete_or_wait(StripeOperation& operation, const MemberLink& replica,
+                                     qos::Phase phase) {
+  if (operation.read_number_ <= volume_.confirmed_count) {
+    operation.on_completion(StatusCode::kOk, phase);
+    return false;
+  }
   operation.phase_ = phase;
   operation.check_deadline_ = group_.get_time() + get_check_timeout(operation, replica);
   answered_.push_back(operation);
   barrier_count_ += operation.is_barrier ? 1 : 0;
   link_once(volume_.waiting_stripes, *this);
-  request_confirmation(operation, replica);
   group_.schedule_step(operation.check_deadline_);
+  return true;
+}
+
+void ReadConfirmer::record_write_send(StripeOperation& write) const {
+  write.read_number_ = volume_.submitted_count;
+}
+
+void ReadConfirmer::record_settled_write(const StripeOperation& write) {
+  confirm_reads(write.read_number_);
 }
 
 // A lone read's replica needs no check. Several reads get those of a whole majority, so that none
@@ -78,25 +125,24 @@ void ReadConfirmer::request_confirmation(const StripeOperation& operation,
 }
 
 // Among equals, the quorum is preferred: admission has booked its shards, and they have packets to
-// share. A lone bulk read's check avoids a quorum member that has a backlog, and any other check
-// a member whose packets wait. On a long path, a check first joins a packet that has yet to leave.
+// share. A lone bulk read's check avoids a quorum member that has a backlog.
 MemberLink* ReadConfirmer::choose_member(SlotSet slots, bool avoids_backlog) const {
   const SlotSet quorum_slots = group_.get_quorum().get_slots();
   const auto get_rank = [&](const MemberLink& link) {
-    const bool is_busy =
-        avoids_backlog ? link.channel.get_shard_backlog() > 0 && quorum_slots.contains(link.slot)
-                       : link.channel.get_queue_delay() > kAvoidedQueueDelayMin;
-    return std::tuple{link.get_health(), link.channel.needs_new_packet(), is_busy};
+    const bool is_in_quorum = quorum_slots.contains(link.slot);
+    return std::tuple{link.get_health(),
+                      avoids_backlog && is_in_quorum && link.channel.get_shard_backlog() > 0,
+                      get_check_cost(link, is_in_quorum, avoids_backlog)};
   };
   MemberLink* best = nullptr;
-  std::tuple<Health, bool, bool> best_rank;
+  std::tuple<Health, bool, Duration> best_rank;
   for (const SlotSet part : {slots & quorum_slots, slots - quorum_slots}) {
     for (const std::uint32_t slot : part) {
       MemberLink& link = group_.get_link(slot);
       if (!can_check(link)) continue;
       const auto rank = get_rank(link);
       // None can be better, and the others' links and connections are not in the cache.
-      if (rank == std::tuple{Health::kGood, false, false}) return &link;
+      if (rank == std::tuple{Health::kGood, false, Duration{}}) return &link;
       if (best != nullptr && best_rank <= rank) continue;
       best = &link;
       best_rank = rank;
@@ -168,9 +214,13 @@ void ReadConfirmer::record_answer(MemberLink& link, std::uint64_t read_count) {
   std::uint64_t median = get_median(group_.get_layout().get_members());
   if (const std::optional<SlotSet> remaining_slots = group_.find_remaining_slots())
     median = std::min(median, get_median(*remaining_slots));
-  if (median <= volume_.confirmed_count) return;
-  volume_.confirmed_count = median;
-  volume_.requested_count = std::max(volume_.requested_count, median);
+  confirm_reads(median);
+}
+
+void ReadConfirmer::confirm_reads(std::uint64_t read_count) {
+  if (read_count <= volume_.confirmed_count) return;
+  volume_.confirmed_count = read_count;
+  volume_.requested_count = std::max(volume_.requested_count, read_count);
   for (auto next = volume_.waiting_stripes.begin(); next != volume_.waiting_stripes.end();)
     (next++)->complete_confirmed_reads();
 }

@@ -17,6 +17,11 @@ namespace keel::replication {
 // journal/saturated-shards.md.
 inline constexpr Duration kAvoidedQueueDelayMin = 125us;
 
+// Requires an open channel. Returns its typical round trip if that is at least rpc::kLongRoundTrip,
+// and otherwise zero. Such a round trip varies too much for Channel::get_queue_delay to rank the
+// members. See journal/fleet-one-transport.md.
+Duration get_long_round_trip(const MemberLink& link);
+
 class ReadConfirmer;
 
 // The stripes of a volume share this state. Reads are numbered from 1 in the order of submission,
@@ -30,6 +35,7 @@ struct VolumeConfirmations {
 
 // Confirms the reads of one stripe, and completes them. A replica's reply counts as one of the
 // answers. The others are to *epoch checks*: reads of no blocks, which travel beside the reads.
+// A settled write has the answers of a whole majority.
 class ReadConfirmer : public ListNode<ReadConfirmer> {
  public:
   ReadConfirmer(StripeGroup& group, VolumeConfirmations& volume) : group_(group), volume_(volume) {}
@@ -38,13 +44,25 @@ class ReadConfirmer : public ListNode<ReadConfirmer> {
     return header.type == wire::MessageType::kRead && (header.request_id & kEpochCheckBit) != 0;
   }
 
+  // Call it when a read starts to wait for a write, after which it is submitted as a kLeaseCheck.
+  void record_follower(StripeOperation& operation) const;
   void record_submission(StripeOperation& operation);
+  // Whether `operation` has its data, and requests that confirm it have been sent.
+  bool needs_no_request(const StripeOperation& operation) const {
+    return operation.kind == StripeOperation::Kind::kLeaseCheck &&
+           operation.read_number_ <= volume_.requested_count;
+  }
+  // Requires needs_no_request. It replaces record_send and record_result.
+  void await_confirmation(StripeOperation& operation);
   // Call it when `operation` has been sent to `replica`.
   void record_send(const StripeOperation& operation, const MemberLink& replica);
   // Call it when `operation` has also been sent to another replica, because the first is late.
   void record_hedge(const StripeOperation& operation);
   // Call it when `replica` has delivered the result of `operation`, which completes once confirmed.
   void record_result(StripeOperation& operation, MemberLink& replica, qos::Phase phase);
+  // A write that settles confirms the reads that were submitted before it got its sequence.
+  void record_write_send(StripeOperation& write) const;
+  void record_settled_write(const StripeOperation& write);
   void handle_reply(MemberLink& link, const wire::FrameHeader& header);
   // Asks every member about the reads whose confirmation is overdue.
   void repeat_overdue_checks();
@@ -64,6 +82,10 @@ class ReadConfirmer : public ListNode<ReadConfirmer> {
   void check_once(MemberLink& link, const StripeOperation& operation);
   void send_check(MemberLink& link, const StripeOperation& operation);
   void record_answer(MemberLink& link, std::uint64_t read_count);
+  // Completes `operation` if it is confirmed, and otherwise makes it wait. Returns whether it
+  // waits.
+  bool complete_or_wait(StripeOperation& operation, const MemberLink& replica, qos::Phase phase);
+  void confirm_reads(std::uint64_t read_count);
   void complete_confirmed_reads();
 
   StripeGroup& group_;

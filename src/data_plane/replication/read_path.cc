@@ -41,7 +41,14 @@ bool has_slower_media(const MemberLink& link, const MemberLink& other) {
 }
 
 // A core that is nearly saturated has its queue before the scheduler, where no backlog shows it.
+// The typical round trip varies less than the recent one, so a smaller difference counts.
 bool has_longer_queue(const MemberLink& link, const MemberLink& other) {
+  const Duration round_trip = get_long_round_trip(link);
+  const Duration other_round_trip = get_long_round_trip(other);
+  if (round_trip > Duration{} && other_round_trip > Duration{}) {
+    return round_trip - link.channel.get_base_round_trip() >
+           (other_round_trip - other.channel.get_base_round_trip()) * 5 / 4 + kAvoidedQueueDelayMin;
+  }
   return link.channel.get_queue_delay() >
          2 * other.channel.get_queue_delay() + kAvoidedQueueDelayMin;
 }
@@ -65,6 +72,10 @@ bool is_better_replica(const StripeOperation& operation, const MemberLink& link,
 
 bool ReadPath::start_next() {
   if (queued_.empty()) return false;
+  if (confirmer_.needs_no_request(queued_.front())) {
+    confirmer_.await_confirmation(take_front(queued_));
+    return true;
+  }
   MemberLink* const replica = choose_replica(queued_.front());
   if (replica == nullptr) {
     group_.schedule_future_step(queued_.front().get_reservation_time());

@@ -27,10 +27,12 @@ bool is_large_conforming_write(const StripeOperation& operation) {
 
 }  // namespace
 
-WritePath::WritePath(StripeGroup& group, Recovery& recovery, Bypass& bypass)
+WritePath::WritePath(StripeGroup& group, Recovery& recovery, Bypass& bypass,
+                     ReadConfirmer& confirmer)
     : group_(group),
       recovery_(recovery),
       bypass_(bypass),
+      confirmer_(confirmer),
       last_assigned_(get_first_of_epoch<Sequence>(group.get_grant().capability.lease_epoch)) {
   refused_sequences_.fill(kNoRefusal);
 }
@@ -97,6 +99,7 @@ bool WritePath::start_next() {
   if (extent.kind == ExtentKind::kData) witness_wait_start_ = kNever;
   extent.sequence = last_assigned_ = get_successor(last_assigned_);
   operation.send_time = group_.get_time();
+  confirmer_.record_write_send(operation);
   unsettled_.push_back(take_front(queued_));
   ++unsettled_write_count_;
   unsettled_block_count_ += extent.get_data_block_count();
@@ -257,6 +260,7 @@ void WritePath::acknowledge_writes(MemberId reply_member_id, qos::Phase phase,
     if (operation.write.extent.kind == ExtentKind::kSnapshot)
       snapshots_through_ = group_.get_settled_through();
     recovery_.forward_write(operation.write, snapshots_through_);
+    confirmer_.record_settled_write(operation);
     operation.reply_member_id = reply_member_id;
     operation.shard_times = shard_times;
     operation.on_completion(StatusCode::kOk, phase);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "data_plane/replication/bypass.h"
+#include "data_plane/replication/read_confirmation.h"
 #include "data_plane/replication/recovery.h"
 #include "data_plane/replication/stripe_group.h"
 #include "data_plane/replication/stripe_operation.h"
@@ -16,7 +17,7 @@ namespace keel::replication {
 // quorum, and acknowledges in sequence order. Only a view change withdraws a sequence.
 class WritePath {
  public:
-  WritePath(StripeGroup& group, Recovery& recovery, Bypass& bypass);
+  WritePath(StripeGroup& group, Recovery& recovery, Bypass& bypass, ReadConfirmer& confirmer);
 
   // Starts with the unsettled writes of earlier holders.
   void adopt_writes(std::vector<Write> writes);
@@ -77,6 +78,7 @@ class WritePath {
   StripeGroup& group_;
   Recovery& recovery_;
   Bypass& bypass_;
+  ReadConfirmer& confirmer_;
   OperationList queued_;
   OperationList unsettled_;
   std::uint32_t unsettled_write_count_ = 0;

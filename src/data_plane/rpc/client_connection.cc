@@ -33,6 +33,7 @@ constexpr std::uint8_t kEarlyProbeRequestCount = 8;
 // Requests that are on average more than this many sharing delays apart seldom share a packet.
 constexpr int kSharingIntervalFactor = 2;
 constexpr Duration kSharingDelayMax = 16 * kLongRoundTrip;
+constexpr Duration kLocalRoundTripMax = kLongRoundTrip / 4;
 
 std::size_t get_index(Urgency urgency) { return static_cast<std::size_t>(urgency); }
 
@@ -40,6 +41,16 @@ std::uint32_t get_timestamp_us(TimePoint time) { return time.time_since_epoch() 
 
 Duration apply_backoff(Duration timeout, unsigned count) {
   return std::min(timeout * (1 << count), std::max(timeout, kSweepInterval));
+}
+
+// The delays of a long path have a heavy tail, which the learned timeout takes for stalls. On a
+// local network, a queue must not delay the detection of a failure or a loss, so the base bounds
+// the result. See journal/fleet-one-transport.md.
+Duration get_jitter_allowance(const CongestionWindow& window) {
+  const Duration round_trip = window.get_typical_round_trip();
+  const Duration base = window.get_base_round_trip();
+  if (base <= kLocalRoundTripMax || round_trip < std::max(kLongRoundTrip, base)) return {};
+  return std::min({4 * (round_trip - base), 32 * (base - kLocalRoundTripMax), kLearnedDelayMax});
 }
 
 void increment_backoff(std::uint8_t& count) { count += count < kBackoffCountMax ? 1 : 0; }
@@ -205,7 +216,13 @@ void ClientConnection::complete_header(PacketHeader& header) {
 }
 
 void ClientConnection::on_sweep() {
-  if (!is_established_ || timeout_count_ > 0) return;
+  if (!is_established_) return;
+  Statistics& statistics = client_.statistics_;
+  ++statistics.path_sample_count;
+  statistics.long_path_sample_count += is_path_long() ? 1 : 0;
+  statistics.base_round_trip_sum_us += window_.get_base_round_trip() / 1us;
+  statistics.typical_round_trip_sum_us += window_.get_typical_round_trip() / 1us;
+  if (timeout_count_ > 0) return;
   if (is_key_exhausted()) return reset();
   // A connection that the server ends at once, for example for lack of a proof, keeps backing off.
   if (get_time() >= hello_time_ + kSweepInterval) reconnect_backoff_.reset();
@@ -441,8 +458,11 @@ void ClientConnection::request_probe(bool is_padded) {
 
 Duration ClientConnection::get_timeout(Urgency urgency) const {
   const Duration round_trip = is_established_ ? window_.get_round_trip() : Duration{};
-  const Duration minimum =
-      round_trip + round_trip / 4 + get_sharing_delay() + kTimeoutMin * (1 << timeout_exponent_);
+  // The queue that bulk messages keep is no jitter.
+  const bool has_bulk = unanswered_counts_[get_index(Urgency::kBulk)] > 0;
+  const Duration minimum = round_trip + round_trip / 4 + get_sharing_delay() +
+                           (has_bulk ? Duration{} : get_jitter_allowance(window_)) +
+                           kTimeoutMin * (1 << timeout_exponent_);
   const int backoff_count =
       std::max(excess_probe_count_ - kStallProbeCount, 0) / kExcessProbeCountStep;
   Duration learned = timeouts_[get_index(urgency)];

@@ -19,6 +19,9 @@ constexpr std::uint32_t kBusyPacketCount = 8;  // In a round.
 // Up to the largest p99 budget, the round trip of a short path may be mere jitter.
 constexpr Duration kShortRoundTripMax = 5ms;
 constexpr int kVariationFactor = 4;
+constexpr int kTypicalSampleCount = 32;
+// A sample counts as at most this many typical round trips.
+constexpr int kOutlierFactor = 3;
 constexpr std::uint8_t kDrainRoundCount = 3;
 constexpr Duration kDrainIntervalMin = kSweepInterval / 8;
 
@@ -29,8 +32,22 @@ void CongestionWindow::record_round_trip(Duration sample, TimePoint now, Duratio
   sample = std::max(sample - absence_time, std::min(sample, base_round_trip_));
   round_minimum_ = std::min(round_minimum_, sample);
   round_sum_ += sample;
+  update_typical_round_trip(sample, now);
   ++sample_count_;
   if (ends_round) finish_round(sample, now);
+}
+
+// A sample replaces the mean if that stems from a delayed handshake, or is outdated, as that of a
+// path which requests avoid.
+void CongestionWindow::update_typical_round_trip(Duration sample, TimePoint now) {
+  if (sample < base_round_trip_ / kOutlierFactor) {
+    typical_round_trip_ = sample;
+    return;
+  }
+  const Duration change =
+      std::min(sample, kOutlierFactor * typical_round_trip_) - typical_round_trip_;
+  typical_round_trip_ +=
+      now > round_start_ + kSweepInterval ? change : change / kTypicalSampleCount;
 }
 
 void CongestionWindow::finish_round(Duration last_sample, TimePoint now) {

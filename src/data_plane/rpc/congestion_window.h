@@ -27,6 +27,9 @@ class CongestionWindow {
   Duration get_base_round_trip() const { return base_round_trip_; }
   // Returns the lowest sample of the last two rounds, which a queue raises and one stall does not.
   Duration get_round_trip() const { return std::min(round_trip_, earlier_round_trip_); }
+  // Returns the mean of about 32 samples, in which outliers count little. Where the delay varies
+  // from packet to packet, it predicts the next one better than get_round_trip does.
+  Duration get_typical_round_trip() const { return typical_round_trip_; }
   // Returns the queue that other traffic causes, without what the window explains.
   Duration get_foreign_queue_delay() const { return foreign_queue_delay_; }
 
@@ -41,6 +44,7 @@ class CongestionWindow {
   void record_round_trip(Duration sample, TimePoint now, Duration absence_time = {});
 
  private:
+  void update_typical_round_trip(Duration sample, TimePoint now);
   void finish_round(Duration last_sample, TimePoint now);
   void update_foreign_queue_delay();
   void schedule_drain(TimePoint now);
@@ -51,6 +55,7 @@ class CongestionWindow {
   Duration base_round_trip_ = Duration::max();
   Duration round_trip_ = Duration::max();  // The lowest sample of the last round.
   Duration earlier_round_trip_ = Duration::max();
+  Duration typical_round_trip_{};
   Duration mean_round_trip_{};
   Duration round_trip_variation_{};  // The mean change from one round to the next.
   Duration foreign_queue_delay_{};

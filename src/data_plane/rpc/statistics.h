@@ -11,6 +11,12 @@ struct Statistics {
   std::uint64_t lost_packet_count = 0;  // Sent packets whose fragments were sent again.
   std::uint64_t probe_count = 0;        // Sent by a client, or answered by a server.
 
+  // Each established connection of a client adds to these once in kSweepInterval.
+  std::uint64_t path_sample_count = 0;
+  std::uint64_t long_path_sample_count = 0;
+  std::uint64_t base_round_trip_sum_us = 0;
+  std::uint64_t typical_round_trip_sum_us = 0;
+
   // Packets that were dropped without any effect on a connection.
   std::uint64_t truncated_packet_count = 0;  // Its size is not the one in its header.
   std::uint64_t forged_packet_count = 0;     // It has a wrong tag, type or nonce.

@@ -66,6 +66,10 @@ class MultiClientTransport::Host {
                       {"lost_packet_count", network.lost_packet_count},
                       {"replayed_packet_count", network.replayed_packet_count},
                       {"probe_count", network.probe_count},
+                      {"path_sample_count", network.path_sample_count},
+                      {"long_path_sample_count", network.long_path_sample_count},
+                      {"base_round_trip_sum_us", network.base_round_trip_sum_us},
+                      {"typical_round_trip_sum_us", network.typical_round_trip_sum_us},
                       {"handshake_count", network.handshake_count}};
     for (const leases::HeldVolume& volume : volumes_) {
       const client::HolderStatistics statistics = volume.get_statistics();

@@ -29,6 +29,34 @@ class SharedClockTest : public ScriptFixture {
     cluster_.run_for(1s);
     EXPECT_FALSE(first_read->has_value() || second_read->has_value());
   }
+
+  // H1 pauses with requests that wait in B. B's replies are then in flight while H2 takes over
+  // without A and overwrites x, and until H1 has submitted two reads of x, which must not complete.
+  void read_before_late_replies(LeaseSession& first, const std::function<void()>& start_requests) {
+    constexpr Duration kReplyDelay = 1s;
+    partition(h1_.get_host(), kControllerHost);
+    partition(h1_.get_host(), w_.get_host());
+    partition(h2_.get_host(), a_.get_host());
+    b_.set_paused(true);
+    start_requests();
+    cluster_.run_for(2ms);
+    h1_.pause_with_clock();
+    cluster_.run_for(10ms);
+    context_.network.set_options({.latency = {kReplyDelay, kReplyDelay, 0}});
+    const TimePoint resume_time = context_.loop.get_time() + kReplyDelay - 3ms;
+    b_.set_paused(false);
+    cluster_.run_for(2ms);
+    context_.network.set_options({});
+    write(attach(h2_), kX);
+    ASSERT_LT(context_.loop.get_time(), resume_time);
+    cluster_.run_for(resume_time - context_.loop.get_time());
+    context_.network.block_link(h1_.get_host(), b_.get_host());
+    const PendingOutcome first_read = start_request(first, Operation::kRead, kX);
+    const PendingOutcome second_read = start_request(first, Operation::kRead, kX);
+    h1_.set_paused(false);
+    cluster_.run_for(1s);
+    EXPECT_FALSE(first_read->has_value() || second_read->has_value());
+  }
 };
 
 TEST_F(SharedClockTest, HolderReadsNoOldDataWhenTwoMachinesPauseTogether) {
@@ -56,33 +84,32 @@ TEST_F(SharedClockTest, CheckFromBeforeAPauseConfirmsNoLaterRead) {
   EXPECT_FALSE(first_read->has_value() || second_read->has_value());
 }
 
-// B's replies to the first reads are in flight until H1 has submitted two more.
 TEST_F(SharedClockTest, CheckThatArrivesAfterAPauseConfirmsNoLaterRead) {
-  constexpr Duration kReplyDelay = 1s;
   LeaseSession& first = attach(h1_);
   write(first, kX);
-  partition(h1_.get_host(), kControllerHost);
-  partition(h1_.get_host(), w_.get_host());
-  partition(h2_.get_host(), a_.get_host());
-  b_.set_paused(true);
-  for (int count = 0; count < 2; ++count) start_request(first, Operation::kRead, kY);
-  cluster_.run_for(2ms);
-  h1_.pause_with_clock();
-  cluster_.run_for(10ms);
-  context_.network.set_options({.latency = {kReplyDelay, kReplyDelay, 0}});
-  const TimePoint resume_time = context_.loop.get_time() + kReplyDelay - 3ms;
-  b_.set_paused(false);
-  cluster_.run_for(1ms);
-  context_.network.set_options({});
-  write(attach(h2_), kX);
-  ASSERT_LT(context_.loop.get_time(), resume_time);
-  cluster_.run_for(resume_time - context_.loop.get_time());
-  context_.network.block_link(h1_.get_host(), b_.get_host());
-  const PendingOutcome first_read = start_request(first, Operation::kRead, kX);
-  const PendingOutcome second_read = start_request(first, Operation::kRead, kX);
-  h1_.set_paused(false);
-  cluster_.run_for(1s);
-  EXPECT_FALSE(first_read->has_value() || second_read->has_value());
+  read_before_late_replies(first, [&] {
+    for (int count = 0; count < 2; ++count) start_request(first, Operation::kRead, kY);
+  });
+}
+
+TEST_F(SharedClockTest, WriteThatSettlesAfterAPauseConfirmsNoLaterRead) {
+  LeaseSession& first = attach(h1_);
+  write(first, kX);
+  PendingOutcome late_write;
+  read_before_late_replies(first,
+                           [&] { late_write = start_request(first, Operation::kWrite, kY); });
+  EXPECT_TRUE(late_write->has_value());
+}
+
+// The reads take their data from that write.
+TEST_F(SharedClockTest, ReadThatFollowsAWriteFromBeforeAPauseIsNotConfirmed) {
+  LeaseSession& first = attach(h1_);
+  write(first, kX);
+  read(first, kX);
+  PendingOutcome late_write;
+  read_before_late_replies(first,
+                           [&] { late_write = start_request(first, Operation::kWrite, kX); });
+  EXPECT_TRUE(late_write->has_value());
 }
 
 TEST_F(SharedClockTest, WitnessConfirmsReadsWhileAReplicaStallsOrIsDown) {

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "support/known_issue.h"
+#include "unit/data_plane/loaded_volume.h"
 #include "unit/data_plane/test_client.h"
 
 namespace keel::data_plane_test {
@@ -61,6 +62,39 @@ TEST(ReadLeaseTest, TheEpochCheckAddsNoLatency) {
         client.run(Operation::kRead, 0, kBlockBytes).completion_time - start_time;
     EXPECT_LT(latency, 3ms) << "two round trips take 4 ms";
   }
+}
+
+// All round trips vary from 0.8 to 2.8 ms, and those of one node become 4 ms longer.
+TEST(ReadLeaseTest, ReadsAndTheirChecksAvoidTheSlowestMemberOnANetworkWithJitter) {
+  TestCluster cluster;
+  cluster.network.set_options({.latency = {400us, 1400us, 0}});
+  LoadedVolume volume{cluster, VolumeId{1}, {.reservation_iops = 2000}, 5ms};
+  volume.set_load({.rate_iops = 300, .read_share = 0.7});
+  cluster.loop.run_for(1s);
+  cluster.network.set_host_link(simulation::HostId{0}, {.delay = 2ms});
+  cluster.loop.run_for(1s);
+  volume.take_result();
+  cluster.loop.run_for(3s);
+  EXPECT_LT(get_quantile(volume.take_result().read_latencies, 0.95) / 1us, 3500);
+}
+
+// A round trip takes 2 ms. The check of the second read confirms the first one too.
+TEST(ReadLeaseTest, AReadThatFollowsAWriteSharesTheNextConfirmation) {
+  TestCluster cluster;
+  cluster.network.set_options({.latency = {1ms, 1ms, 0}, .split_probability = 0});
+  TestClient client{cluster, TestCluster::make_lease(1, {.reservation_iops = 8000})};
+  client.run(Operation::kWrite, 0, kBlockBytes);
+  cluster.loop.run_for(1s);
+  const TimePoint start_time = cluster.loop.get_time();
+  ASSERT_TRUE(client.submit(Operation::kWrite, 0, kBlockBytes).is_ok());
+  cluster.loop.run_for(100us);
+  ASSERT_TRUE(client.submit(Operation::kRead, 0, kBlockBytes).is_ok());
+  const TestRequest& follower = client.requests.back();
+  cluster.loop.run_for(100us);
+  client.run(Operation::kRead, kBlockBytes, kBlockBytes);
+  cluster.loop.run_for(1s);
+  EXPECT_EQ(follower.code, StatusCode::kOk);
+  EXPECT_LT((follower.completion_time - start_time) / 1us, 3500) << "two round trips take 4 ms";
 }
 
 TEST(ReadLeaseTest, AReadAfterAnIdlePeriodDoesNotWaitForTheOtherReplica) {

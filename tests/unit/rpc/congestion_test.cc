@@ -186,5 +186,20 @@ TEST_P(CongestionTest, StallingLinkRepeatsNothingAndDelaysOnlyByItsStalls) {
 INSTANTIATE_TEST_SUITE_P(Directions, CongestionTest, testing::Values(kBulkRead, kBulkWrite),
                          [](const auto& info) { return info.index == 0 ? "Reads" : "Writes"; });
 
+TEST(TypicalRoundTripTest, IgnoresADelayedHandshakeAndAStallButNotAnOutdatedMean) {
+  CongestionWindow window;
+  TimePoint now{10s};
+  const auto record_sample = [&](Duration gap, Duration sample) {
+    window.record_round_trip(sample, now += gap);
+    return to_microseconds(window.get_typical_round_trip());
+  };
+  record_sample(0s, 1s);
+  EXPECT_EQ(record_sample(10ms, 1ms), 1000);
+  EXPECT_LT(record_sample(500ms, 500ms), 1100);
+  for (int count = 0; count < 200; ++count) record_sample(10ms, 8ms);
+  EXPECT_NEAR(record_sample(10ms, 8ms), 8000, 100);
+  EXPECT_EQ(record_sample(10s, 2ms), 2000);
+}
+
 }  // namespace
 }  // namespace keel::rpc

@@ -1,6 +1,7 @@
 // Many clients probe the same servers, whose time for packets is limited.
 
 #include <deque>
+#include <map>
 
 #include "data_plane/rpc/failure_detector.h"
 #include "unit/rpc/rpc_fixture.h"
@@ -131,6 +132,7 @@ class ProbeStormTest : public testing::Test {
   std::deque<ClientCore> cores;
   std::deque<Group> groups;
   std::array<TimePoint, kServerCount> idle_times{};
+  std::map<std::pair<HostId, HostId>, TimePoint> arrival_times;  // They keep packets in order.
 };
 
 // The servers are half busy, so the queue of a stall ends after as long again.
@@ -227,6 +229,29 @@ TEST_F(ProbeStormTest, FrequentShortStallsOnALongPathAddFewProbes) {
   const std::uint64_t initial_probe_count = get_probe_count();
   world.loop.run_for(12s);
   EXPECT_LE((get_probe_count() - initial_probe_count) * 1000 / take_latencies().size(), 100);
+}
+
+// The base round trip is below 1 ms, and the typical one near 3 ms.
+TEST_F(ProbeStormTest, HeavyTailOfDelaysAddsFewProbes) {
+  set_one_way_latency(350us, 400us);
+  add_groups(10);
+  world.network.set_packet_filter([this](const simulation::Packet& packet) {
+    Duration delay = world.random.draw_duration({}, 1ms);
+    for (int count = 0; count < 4 && world.random.draw_chance(0.3); ++count) delay *= 2;
+    TimePoint& arrival_time =
+        arrival_times[{simulation::SimulatedNetwork::get_host(packet.source),
+                       simulation::SimulatedNetwork::get_host(packet.destination)}];
+    arrival_time = std::max(arrival_time + 50us, world.loop.get_time() + delay);
+    world.loop.schedule(arrival_time - world.loop.get_time(),
+                        [this, packet] { world.network.send_packet(packet); });
+    return false;
+  });
+  start_requests(10, /*mean_interval=*/16ms, /*duration=*/7s);
+  world.loop.run_for(2s);
+  take_latencies();
+  const std::uint64_t initial_probe_count = get_probe_count();
+  world.loop.run_for(4s);
+  EXPECT_LE((get_probe_count() - initial_probe_count) * 1000 / take_latencies().size(), 20);
 }
 
 // The core runs for 1 ms in every 3, so it misses most of its deadlines.
