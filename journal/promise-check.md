@@ -316,3 +316,73 @@ These directed runs found nothing else:
 | Volumes of 64 TiB with 4, 5 and 32 stripes, through NBD's extended headers, with unaligned writes around 2, 4, 8, 16, 32, 48 and 64 TiB | Single trims of up to 64 TiB, exact block status and dirty bitmaps, clones, rebuilds, and incremental backups with their restores. Images, exports and imports of one with 8 stripes |
 
 Not checked: NVMe/TCP and the native library with helpers, a migration of a real guest with helpers, and extended headers with a released client. Debian's libnbd and QEMU are too old for them, so the check had its own client.
+
+## Both back ends, and two and three copies
+
+A model that had written none of the product compared the brief and [the promises](../docs/promises.md) with the check. It found these gaps:
+
+| Promise | Gap | Now | A broken implementation that it detects |
+|---|---|---|---|
+| P3 to P6 | **`run_load.py` stopped at its start.** Admission now books a store of over 80 GiB as if it were full, so the shards reported 2,780 IOPS in place of 6,000. Three mutations therefore counted as not detected | Its stores have 1 GiB. It also takes `--network` and `--copies` | Those mutations: 1.11 times the bound for recovery's limit, 14.2 for its reservation, and 6.3 for the agent's memory |
+| Any, on AF_XDP | No partitions, because XDP precedes the receiver's filter | Packets for a veth are rerouted to `lo` and dropped there. A drop on output would give the sender an error | |
+| A write is on three nodes | The outage left one node, which two copies pass too | `cut_off_all_but_too_few_nodes` leaves two. It also fails if a partition drops nothing | `--copies 3` creates two |
+| Any two members can fail | Only by chance, and a run did not say which faults had hit a pair | `fail_node_pairs`, and pairs in two older episodes | The same |
+| A conversion serves I/O and survives crashes | No recorded history | `convert_during_faults` | The command reports success, and converts nothing |
+| A clone of an image has its data, in any tenant | Only as the source of backups, in one tenant, and published before the faults | `publish_image_during_faults` | The image gets a later state than its snapshot |
+| Volumes on several cores | An option that the check did not use | `random_helper_cores` | It has the checkers of the other runs |
+
+A wrapper around `keel` that rewrites commands made the broken implementations. **Two of the new episodes passed them at first.** They failed a random pair of six
+nodes, which two copies survive unless it has both replicas of a stripe, because a holder replaces a lost witness. They now fail a stripe's first two replicas.
+
+Still without a recorded history: vhost-user-blk, NVMe/TCP and the library under faults, the 2 s for a witness's replacement, and clients that ignore their caps. Cluster tests and the simulator have those.
+
+### Runs
+
+Each combination had 23 fault runs with `--seconds 60` and seed 1, on 8 shared CPUs of a machine whose load average was 100 to 420. The product was afabd20a.
+
+| Combination | Faults | Writes; reads | Failed runs |
+|---|---|---|---|
+| UDP, two copies | 146 | 501,000; 459,000 | None |
+| AF_XDP, two copies | 98 | 488,000; 447,000 | `migrate_under_faults` |
+| UDP, three copies | 101 | 645,000; 590,000 | None |
+| AF_XDP, three copies | 160 | 562,000; 522,000 | `random_backups` |
+
+No read was wrong, and no write was lost. A minute was too short for a backup's deletion, so that promise was `UNCHECKED`.
+
+- **The migration's destination was fenced,** and its requests got `EIO`. It had stopped its lease for a handover, and the leader ended its attachment 6.2 s later.
+  etcd then took up to 1 s for a request, and the leader lost its election 5 s later. That fits the [documented timeout](../docs/guide/migration.md) and seed 10567457 of
+  [a known issue](bugs/abandoned-source-request-fences-destination.md), but without a partition: an overloaded control plane suffices. Why the report took that long was not traced.
+  The load average was above 300; at about 130, the same seed passed.
+- **The backup run was wrong.** Its final scan restored a volume with three copies while four of six nodes ran, which is rightly refused. It now has seven nodes.
+
+At c7067586, seed 2 ran each of the 23 in two combinations, so on both back ends and with both copy counts, and the backups for 150 s. **Every promise was checked and kept:** 419 faults,
+1,093,000 writes, 990,000 reads, 83 forced attaches, 759 snapshots, 858 reads of groups, 24 restored and 12 deleted backups, 16 conversions and 36 reads of images' clones. That took 90 CPU-minutes.
+
+| P3 to P6 at afabd20a, seed 2: the worst ratio to the bound | Reservations | p99 | Verdict |
+|---|---|---|---|
+| UDP, two copies; three | 0.97; 0.97 | 0.68; 0.68 | Kept |
+| AF_XDP, two copies; three | 0.97; 0.996 | 0.72; 0.85 | Kept |
+
+With seed 1, UDP with two copies was kept too. AF_XDP with three copies **missed P6 once, with 1.06** during a rebuild, at a load average of 400. The recorders themselves
+then submitted 7 to 11 ms late at the p99, of a budget of 33 ms, and as many requests were late at the phase's end as at its start. At a load of 150, that seed had 0.95.
+
+### The scripts of earlier bugs
+
+Of the 133 scripts that show the bugs of 37dcc9b on real processes, 126 passed unchanged.
+
+| Script | Cause of its failure |
+|---|---|
+| `tcp_connection_dropped_during_stall` | Obsolete: a reader on the writable URI now disconnects the writer. It passes with readers on the read-only URI |
+| `partial_block_writes_miss_reservation` | Obsolete: admission refuses its set-up on a large store. It passes with `capacity_iops = 40000` |
+| `overlapping_requests_stall_agent_core`, `scattered_trims_fill_the_log`, `small_requests_wait_behind_own_large_write`, `tier_update_overbooks_agent_core` | Undecided. They missed a p99 on the loaded machine, and so did their controls, which lack the trigger |
+| `fully_booked_cluster_misses_budget` | Not run: it needs 28 idle CPUs |
+
+The reproductions of the stalled maintenance and of the slow link pass. The latter had a p99 of 34 ms with a round trip of 20 ms, and of 380 ms with stalls of up to 200 ms, without a failover or `busy`.
+
+### Stored data
+
+`format-2` and `format-3` come from 34 and 10 commits before their releases. So 37dcc9b and b1c60a04 were built, and wrote new states, which passed all of `test_released_state.py`; they are not kept. Since b1c60a04, no flag
+of `keel`, symbol of the library, or configuration key or metric with an underscore has left the sources, so that comparison adds no upgrade step.
+
+`format-4` lacked three copies, a bucket and a backlog. A backlog needs 1,024 dirty leaves, and an idle store merges it a second later, so the generator reads the root chain and kills that node in between. Those blocks are
+4 MB of ciphertext; a dictionary that spans all stores keeps only one copy of them. The fixture has no backup schedule, whose effects would depend on the date.

@@ -17,6 +17,8 @@ acknowledged write is lost.
 | 10677482 | Its host, which was also the source's, could send nothing for 30 s, from 0.6 s after the request | 3.4 s |
 | 10567457 | It had stopped its lease for the handover, so it sent the shards nothing, and a partition kept that report from the controller | 3.1 s |
 
+[The promise check](../promise-check.md#runs) has once seen a fence like the last on real processes, with an overloaded control plane in place of the partition.
+
 **Cause.** A source with a request fences a destination that is silent for 6 s, [by design](hung-controller-fences-destination.md).
 But nothing withdraws the request. A standby refuses it with `kBusy` and sets `has_refused_request_`, which stays set until after its
 takeover. The controller never clears the standby's `has_requests` either. An idle destination can be silent although it reaches every shard.
