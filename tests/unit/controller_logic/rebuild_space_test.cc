@@ -85,7 +85,22 @@ TEST_F(RebuildSpaceTest, ServingWitnessesKeepTheirBookedSpaceUntilTheRebuildEnds
     for (const std::size_t index : {1, 2, 3})
       ASSERT_GE(send_heartbeat(index).stores.at(0).witness_space_bytes, get_outage_bytes(index));
   }
-  EXPECT_LT(get_store(0).booking.get_replica_count(), replica_count / 4);
+  EXPECT_LE(get_store(0).booking.get_replica_count(), replica_count / 4);
+  // A replica remains only if the one store outside its stripe has no space for it beside its
+  // serving witnesses.
+  for (const auto& [name, volume] : state.get_volumes()) {
+    const StripeRecord& stripe = volume->stripes.front();
+    const auto has_member = [&](std::size_t index) {
+      return std::ranges::count(stripe.members, get_store(index).get_id(), &Member::store_id) > 0;
+    };
+    for (const std::size_t index : {1, 2, 3}) {
+      if (!has_member(0) || has_member(index)) continue;
+      EXPECT_GT(
+          get_store(index).booking.get_base_bytes() + get_outage_bytes(index) + volume->size_bytes,
+          get_bookable_bytes(policy, get_store(index)))
+          << name;
+    }
+  }
 }
 
 TEST_F(RebuildSpaceTest, ConcurrentCopiesFitTheFreeSpaceTogether) {

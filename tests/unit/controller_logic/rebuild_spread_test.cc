@@ -30,6 +30,32 @@ TEST_F(RebuildSpreadTest, FewStripesHaveTheSamePairOfStores) {
   EXPECT_GT(stripe_counts.size(), 0.92 * state.get_volume_totals().stripe_count);
 }
 
+// Calibrated capacities differ slightly, so no two stores are equally utilized.
+TEST_F(RebuildSpreadTest, EveryNodeOfASmallClusterSharesStripesWithAllOthers) {
+  constexpr int kNodeCount = 6;
+  constexpr int kPairCount = kNodeCount * (kNodeCount - 1) / 2;
+  constexpr int kMeanStripeCount = 7;
+  add_nodes(kNodeCount);
+  for (int index = 0; index < kNodeCount; ++index) {
+    api::StoreHeartbeat& store = nodes[index].stores.front();
+    store.capacity_iops += store.capacity_iops * index / 1000;
+    store.capacity_bytes += store.capacity_bytes * index / 1000;
+    restart_node(index);
+  }
+  std::map<std::pair<StoreId, StoreId>, int> stripe_counts;
+  for (int index = 0; index < kPairCount * kMeanStripeCount; ++index) {
+    const StripeRecord& stripe = create_small_volume(fmt::format("volume-{}", index)).stripes[0];
+    ++stripe_counts[std::minmax(stripe.members[0].store_id, stripe.members[1].store_id)];
+  }
+  EXPECT_EQ(stripe_counts.size(), kPairCount);
+  for (const auto& [store_ids, stripe_count] : stripe_counts)
+    EXPECT_NEAR(stripe_count, kMeanStripeCount, 2);
+  for (const StoreId store_id : state.get_store_ids()) {
+    EXPECT_NEAR(state.get_store(store_id).booking.get_replica_count(),
+                (kNodeCount - 1) * kMeanStripeCount, 1);
+  }
+}
+
 TEST_F(RebuildSpreadTest, EachCopyOfALostDiskHasATargetOfItsOwn) {
   create_hosts();
   const std::uint64_t replica_count = get_first_replica_store().booking.get_replica_count();

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <tuple>
 
 #include "common/base/geometry.h"
@@ -130,14 +131,16 @@ struct Placer::Search {
   // A store with up to this many of those may be chosen to avoid a repeated pair of replicas. A
   // volume with many stripes needs no even spread for its throughput.
   std::uint64_t member_count_max = 0;
-  // In a large cluster, for a replica: the stores of the stripe's other replicas.
+  // For a replica: the stores of the stripe's other replicas.
   boost::container::static_vector<Target*, kCopyCountMax> partners;
+  std::size_t store_count = 0;  // Of the cluster.
   // In a large cluster, for the rebuild of a lost replica: the stores that were lost with it.
   std::vector<StoreId> lost_store_ids;
 
   // Returns how many other copies would share a source with this stripe's after the loss of one
   // store, and how many beyond the first after the loss of a node. Most nodes share one anyway.
   std::uint64_t count_shared_stripes(const Target& target) const {
+    if (store_count <= kSmallClusterStoreCount) return 0;
     std::uint64_t count = 0;
     for (const Target* partner : partners) {
       const std::uint64_t node_count =
@@ -146,6 +149,21 @@ struct Placer::Search {
       count = std::max(count, partner->count_partners(*target.store) + node_count - 1);
     }
     return count;
+  }
+  // In a small cluster, the least utilized stores would form the same pairs in every round, and one
+  // store would take all reads and syncs of a failed one. So a store that shares more than the mean
+  // with a partner counts as if it had the returned number of further members, below 1.5. See
+  // journal/bugs/paired-nodes.md.
+  double get_pairing_penalty(const Target& target) const {
+    if (store_count > kSmallClusterStoreCount) return 0;
+    double excess_count = 0;
+    for (const Target* partner : partners) {
+      const StoreEntry& store = *partner->store;
+      const double total_count = store.booking.get_replica_count() + partner->added_partners.size();
+      excess_count = std::max(
+          excess_count, partner->count_partners(*target.store) - total_count / (store_count - 1));
+    }
+    return 1.5 * excess_count / (excess_count + 1);
   }
   // Returns the copies that share the store's recovery budget, including those that it has yet to
   // send.
@@ -178,10 +196,13 @@ struct Placer::Search {
   std::pair<double, std::uint64_t> get_load_rank(const Target& target, const Policy& policy) const {
     const Booking& booking = target.get_booking();
     const api::StoreHeartbeat& capacity = target.store->record.heartbeat;
+    const double penalty = get_pairing_penalty(target);
     const std::uint64_t iops =
-        demand.is_witness ? booking.get_failover_iops(demand) : booking.get_base_iops();
+        demand.is_witness ? booking.get_failover_iops(demand)
+                          : booking.get_base_iops() + std::llround(penalty * demand.base_iops);
     const std::uint64_t bytes =
-        demand.is_witness ? booking.get_witness_bytes(demand) : booking.get_replica_bytes();
+        demand.is_witness ? booking.get_witness_bytes(demand)
+                          : booking.get_replica_bytes() + std::llround(penalty * demand.bytes);
     const double cost = get_weighted_utilization(
         {{iops, demand.base_iops, static_cast<double>(capacity.capacity_iops)},
          {bytes, demand.is_witness ? demand.failover_bytes : demand.bytes,
@@ -678,13 +699,13 @@ Placer::Search Placer::start_stripe_search(const VolumeRecord& volume, const Str
                                            std::uint32_t slot) {
   Search search{.demand = context_.state.get_member_demand(volume, stripe, slot),
                 .host = load_host(volume),
-                .member_count_max = volume.stripes.size() / 8};
-  const bool has_partners = !search.demand.is_witness && is_large_cluster(context_.state);
+                .member_count_max = volume.stripes.size() / 8,
+                .store_count = context_.state.get_store_ids().size()};
   for (const std::uint32_t other_slot : stripe.get_layout().get_members().without(slot)) {
     if (stripe.members[other_slot].store_id == StoreId{}) continue;
     Target& other = get_target(stripe.members[other_slot].store_id);
     search.excluded_domains.emplace_back(other.store->domain_id);
-    if (has_partners && stripe.get_layout().is_replica(other_slot))
+    if (!search.demand.is_witness && stripe.get_layout().is_replica(other_slot))
       search.partners.push_back(&other);
   }
   return search;
