@@ -96,8 +96,13 @@ Packet sharing had fixed just that, but only for a base round trip of at least 1
 media included. So probably a large share of the connections had neither that fix nor shared packets; their base round trips were not recorded.
 
 **After the rack's pause,** 18 nodes had received their last sync within 7 s, and all within 8. The leader still counted 16,090 degraded
-stripes then, and 628 after 12 s. A tail of 100 a second took another 6 s. So the data was redundant earlier than the status shows, or the
-holders switched late. Which one was not traced.
+stripes then, and 628 after 12 s. A tail of 100 a second took another 6 s.
+
+The first guesses were late holders and the backoff of their reports. The samples showed a 21st node instead, outside the rack. It had lost 2.2 of its
+4 vCPUs to the host, had been left, and received syncs from 6 to 18 s after the rack's return. 100 a second is the floor of `PullAdmission`, which
+applies to any round trip above 20 ms. That floor is now one sync for every 16 blocks of the recovery reservation, so 250 a second at the default
+capacity. The same 12 s of syncs would then take 5. That is arithmetic, not a measurement. The status also trailed the rack's own syncs by about
+4 s, in which the controllers recorded 4,400 stripes a second.
 
 ## The fix: both depend on the queue
 

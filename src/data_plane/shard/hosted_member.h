@@ -8,6 +8,7 @@
 #include "data_plane/replication/member.h"
 #include "data_plane/shard/corruption_ids.h"
 #include "data_plane/shard/dispatcher.h"
+#include "data_plane/shard/forward_limit.h"
 #include "data_plane/shard/pull_admission.h"
 #include "data_plane/shard/unwritten_ranges.h"
 
@@ -55,6 +56,7 @@ class HostedMember {
   IntrusiveList<QueuedRequest, QueuedRequest> queued_requests;
   std::uint32_t queued_bulk_change_count = 0;  // Of those, the bulk ones that change the member.
   PullAdmission::Slot waiting_sync;
+  ForwardLimit::Slot preemptible_sync;
   std::uint64_t sync_count = 0;     // A sync ends when a newer one starts.
   std::uint64_t syncing_bytes = 0;  // Pulled since the last sync that completed.
   bool is_importing = false;        // See store::ImportOperation.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "common/base/intrusive_list.h"
 #include "common/base/timer_queue.h"
 
@@ -12,8 +14,10 @@ namespace keel::shard {
 class PullAdmission {
  public:
   static constexpr std::size_t kOpeningCountMax = 2;
-  // Neither a silent source nor a slow network keeps the rate below 100 pulls a second.
+  // Neither a silent source nor a slow network keeps the rate below 100 pulls a second, or below
+  // the recovery reservation if each pull counts as kPullBlockCount blocks.
   static constexpr Duration kOpeningTimeMax = 20ms;
+  static constexpr std::int64_t kPullBlockCount = 16;
 
   class Pull : public ListNode<Pull>, public ListNode<PullAdmission> {
    public:
@@ -37,6 +41,12 @@ class PullAdmission {
   using Slot = IntrusiveList<Pull, PullAdmission>;
 
   explicit PullAdmission(TimerQueue& timers) : timers_(timers) {}
+
+  void set_reservation(std::uint64_t blocks_per_second) {
+    opening_time_ = std::min<Duration>(Duration{1s} * kOpeningCountMax * kPullBlockCount /
+                                           std::max<std::uint64_t>(blocks_per_second, 1),
+                                       kOpeningTimeMax);
+  }
 
   // Calls pull.open_channel from a later timer. `pull` replaces the waiting pull of `slot`, so that
   // retries neither lengthen the queue nor restart the wait.
@@ -69,13 +79,14 @@ class PullAdmission {
     if (is_full()) opening_.pop_front();
     Pull& pull = waiting_.front();
     pull.leave_queue();
-    pull.opening_end_ = timers_.get_time() + kOpeningTimeMax;
+    pull.opening_end_ = timers_.get_time() + opening_time_;
     opening_.push_back(pull);
     pull.open_channel();
     schedule_next_pull();
   }
 
   TimerQueue& timers_;
+  Duration opening_time_ = kOpeningTimeMax;
   Timer timer_{[this] { start_next_pull(); }};
   IntrusiveList<Pull, Pull> waiting_;
   IntrusiveList<Pull, Pull> opening_;

@@ -90,6 +90,8 @@ class PollingShard final : public Shard {
   void set_recovery_budget(const RecoveryBudget& budget) override {
     const double reservation_iops = static_cast<double>(budget.reservation_iops);
     const double limit_iops = get_recovery_rate(budget);
+    context_.forward_limit.set_recovery_rate(limit_iops);
+    context_.pull_admission.set_reservation(budget.reservation_iops);
     context_.pull_pacer.set_rate(limit_iops);
     context_.pull_pacer.set_reservation(budget.reservation_iops);
     set_policy(context_.recovery_flow,

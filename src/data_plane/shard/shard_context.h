@@ -95,6 +95,7 @@ struct ShardContext {
   qos::Flow recovery_flow;
   PullAdmission pull_admission{timers};
   PullPacer pull_pacer{timers};
+  ForwardLimit forward_limit;
   IntrusiveList<FamilySync, FamilySync> family_syncs;  // In the order of their arrival.
   qos::Flow handshake_flow;
 

@@ -29,7 +29,17 @@ void SyncRequest::start(const wire::Frame& frame) {
   if (get_member().is_importing) return finish_with_status(Result::kBusy);
   if ((header_.flags & wire::kFlagUrgent) == 0 && !get_member().get_protocol().is_witness())
     family_.emplace(get_context(), get_member(), timer_);
+  // After forwarded writes, this sync follows one that has completed, and has little left to copy.
+  if (const auto body = wire::read_body<wire::PullRequest>(frame);
+      body && (header_.flags & wire::kVolumeClassFlags) == 0 &&
+      body->forwarded_range.after_sequence == body->forwarded_range.last_sequence) {
+    ForwardLimit::add_sync(*this, get_member().preemptible_sync, get_context().timers.get_time());
+  }
   PullRequest::start(frame);
+}
+
+void SyncRequest::on_preempted() {
+  if (!CommitWaiter::is_linked()) set_result(Result::kBusy);
 }
 
 // The parent's replica may have arrived while this sync waited.

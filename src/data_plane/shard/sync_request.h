@@ -12,7 +12,7 @@ namespace keel::shard {
 // forwarded writes and the progress of an interrupted sync are never copied again.
 //
 // It makes one pass for each snapshot that the member lacks, and a last one for the live blocks.
-class SyncRequest : public PullRequest, private CommitWaiter {
+class SyncRequest : public PullRequest, private CommitWaiter, private ForwardLimit::Sync {
  public:
   SyncRequest(Session& session, const wire::FrameHeader& header);
   void start(const wire::Frame& frame) override;
@@ -27,6 +27,7 @@ class SyncRequest : public PullRequest, private CommitWaiter {
   bool handle_corrupt_source(std::uint64_t block, wire::CorruptionId id) override;
   bool store_write(Write write) override;
   void on_commit() override;
+  void on_preempted() override;
 
   bool is_superseded() const { return get_member().sync_count != sync_number_; }
   void start_first_pass();

@@ -58,8 +58,9 @@ Result WriteRequest::apply_write() {
   }
   get_context().statistics.forwarded_bytes += data_bytes;
   // The sync yields to forwarded writes. Delaying those would delay the volume's own writes.
-  qos::Scheduler::charge_shared_limit(get_context().recovery_flow, block_count,
-                                      get_context().timers.get_time());
+  const TimePoint now = get_context().timers.get_time();
+  qos::Scheduler::charge_shared_limit(get_context().recovery_flow, block_count, now);
+  get_context().forward_limit.record_forward(get_member().preemptible_sync, block_count, now);
   return Result::kOk;
 }
 

@@ -223,6 +223,13 @@ TEST_F(PullAdmissionTest, ARetryTakesThePositionOfItsWaitingPredecessor) {
   EXPECT_TRUE(retry.is_started);
 }
 
+TEST_F(PullAdmissionTest, SlowRoundTripsDoNotKeepPullsBelowTheReservation) {
+  admission.set_reservation(1000 * shard::PullAdmission::kPullBlockCount);
+  EXPECT_EQ(count_started_pulls_at(0ms), 2);
+  EXPECT_EQ(count_started_pulls_at(1ms), 2);
+  EXPECT_EQ(count_started_pulls_at(2ms), 4);
+}
+
 TEST_F(PullAdmissionTest, SilentSourcesDoNotBlockOtherPulls) {
   EXPECT_EQ(count_started_pulls_at(0ms), 2);
   EXPECT_EQ(count_started_pulls_at(shard::PullAdmission::kOpeningTimeMax), 4);

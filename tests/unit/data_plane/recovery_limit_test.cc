@@ -53,5 +53,28 @@ TEST(RecoveryLimitTest, ForwardedWritesCountAgainstTheLimit) {
   test::allow_known_issue([&] { EXPECT_LE(block_count, 1.05 * kLimitIops); });
 }
 
+// Two thirds of the stripes have a replica on the target, and their writes together exceed its
+// limit. If all were forwarded at once, their syncs would share the reservation, and take 5 s.
+TEST(RecoveryLimitTest, BusyStripesRejoinInTurn) {
+  constexpr std::uint32_t kStripeCount = 12;
+  constexpr std::uint64_t kBlockCount = kStripeCount * 4 * kChunkBlockCount;
+  TestCluster cluster;
+  TestClient client{cluster, TestCluster::make_lease(kStripeCount)};
+  cluster.kill_node(kTargetIndex);
+  client.run(Operation::kWrite, 0, kBlockCount * kBlockBytes, 1);
+  cluster.start_node(kTargetIndex);
+  cluster.get_node(kTargetIndex).shard->set_recovery_budget({kLimitIops / 20, kLimitIops});
+  simulation::Random random{1};
+  const TimePoint start_time = cluster.loop.get_time();
+  while (!std::ranges::all_of(client.get_volume().get_report().stripes,
+                              &wire::StripeReport::is_clean)) {
+    ASSERT_LT((cluster.loop.get_time() - start_time) / 1ms, 2500);
+    const std::uint64_t block_index = kBlockCount + random.draw_below(kBlockCount / 4);
+    ASSERT_TRUE(client.submit(Operation::kWrite, block_index * kBlockBytes, kBlockBytes).is_ok());
+    cluster.loop.run_for(500us);
+    while (!client.requests.empty() && client.requests.front().code) client.requests.pop_front();
+  }
+}
+
 }  // namespace
 }  // namespace keel::data_plane_test
