@@ -135,6 +135,7 @@ Each entry is named after the first script or test that showed its bug.
 - [An overloaded controller counted live nodes as down](overloaded-controller-counts-nodes-down.md)
 - [One refused batch lost all of a host's claims](oversized-claim-batch-loses-volumes.md)
 - [A restore never ended if a node's inventory exceeded 32 MiB](oversized-inventory-blocks-restore.md)
+- [Placement paired the nodes, so one survivor took all load of a failed one](paired-nodes.md)
 - [Writers of partial blocks got 63% of their reservation](partial-block-writes-miss-reservation.md)
 - [Two machines that paused together read old data](paused-machines-read-old-data.md)
 - [A pending increase waited for moves that it no longer needed](pending-increase-keeps-impossible-moves.md)
@@ -166,6 +167,7 @@ Each entry is named after the first script or test that showed its bug.
 - [Renames broke retries](rename-retry-fails.md)
 - [A repair from the witness cost a replica its snapshot](repair-from-witness-skips-snapshot.md)
 - [A repeated detach left a stale replica that counted as clean](repeated-detach-hides-stale-replica.md)
+- [Repeated stalls of a node delayed requests by 40 ms](repeated-stalls-delay-requests.md)
 - [Repeated reads were missing from the dirty log](repeated-read-not-logged.md)
 - [A repeated trim let trimmed data return](repeated-trim-revives-data.md)
 - [Replacing a token took a node down](replaced-token-takes-node-down.md)
@@ -202,6 +204,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A restore gave two snapshots one name](restored-snapshot-name-repeats.md)
 - [A standby that detached during a restore stayed recorded](restored-standby-cannot-detach.md)
 - [A sync skipped the blocks of a page that its target could not read](resync-skips-blocks-after-read-error.md)
+- [A resync starved behind the writes that were forwarded for it](resync-under-writes.md)
 - [A disk that returned after a restore took its node down](returning-disk-takes-node-down-after-restore.md)
 - [Under load, a returning node stays degraded and live nodes count as down](returning-node-under-load.md)
 - [A former shard's disk was overwritten although it had other data](reused-disk-is-formatted.md)

@@ -105,7 +105,8 @@ void Holder::submit(StripeOperation& operation) {
   priority_ = operation.priority;
   activity_time_ = group_.get_time();
   needs_step_ |= !group_.is_connected() || !writes_.has_sequences_left() ||
-                 idle_failover_time_ != kNever || witness_replacement_.awaits_request();
+                 idle_failover_time_ != kNever || witness_replacement_.awaits_request() ||
+                 view_change_ != nullptr;
   link_once(context_->runnable, *this);
 }
 
@@ -385,6 +386,9 @@ void Holder::check_view() {
     if (postpone_idle_failover(idle_failover_time)) return;
     if (group_.has_served() && !bypass_.is_active()) record_failover();
     propose_view(*best);
+  } else if (best_defects.unhealthy_count == 0 && best_defects.stale_count == 0 &&
+             is_rejoin_stalled(*best)) {
+    propose_view(*best);
   } else if (view_change_ && view_change_->get_sync_time() != kNever &&
              best_defects.unhealthy_count == 0 && best_defects.stale_count < defects.stale_count) {
     Duration round_trip{};
@@ -396,6 +400,18 @@ void Holder::check_view() {
     rejoin_timeout_ = std::min(2 * rejoin_timeout_, kRejoinTimeoutMax);
     propose_view(*best);
   }
+}
+
+bool Holder::is_rejoin_stalled(Quorum previous) const {
+  if (!view_change_ || bypass_.is_active() || !group_.has_served() ||
+      writes_.get_waiting_priority() == qos::Priority::kBulk)
+    return false;
+  const auto has_health = [&](Health health) {
+    return [=, this](std::uint32_t slot) { return group_.get_link(slot).get_health() == health; };
+  };
+  return std::ranges::any_of(group_.get_quorum().get_slots() - previous.get_slots(),
+                             has_health(Health::kStalled)) &&
+         std::ranges::all_of(previous.get_slots(), has_health(Health::kGood));
 }
 
 bool Holder::check_provisional_view() {
@@ -446,8 +462,9 @@ void Holder::bypass_member(std::uint32_t slot) {
     };
     if (std::ranges::any_of(quorum.get_slots(), is_late) ||
         (!view_change_ && !writes_.is_delayed_only_by(slot)) ||
-        !context_->hedge_budget.take_messages(
-            count_bypass_messages(group_.get_layout(), writes_.get_unsettled_count()))) {
+        (!context_->hedge_budget.take_messages(
+             count_bypass_messages(group_.get_layout(), writes_.get_unsettled_count())) &&
+         group_.get_time() < group_.get_link(slot).get_long_stall_time())) {
       return group_.schedule_step(group_.get_time() + group_.get_link(slot).channel.get_timeout());
     }
     priority_ = priority;

@@ -154,6 +154,9 @@ class Holder final : public ListNode<Holder>, private LinkObserver {
   void release_witnesses();
   void advance_takeover();
   void check_view();
+  // Whether a conforming write waits for a view whose new member has stalled, and need not in a
+  // view of `previous`.
+  bool is_rejoin_stalled(Quorum previous) const;
   // Starts or ends a provisional view, and returns whether one runs.
   bool check_provisional_view();
   // Returns whether a failover waits until `time`, which it chooses if that is kNever.

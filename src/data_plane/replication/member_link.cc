@@ -11,6 +11,7 @@ namespace {
 using wire::MessageType;
 
 constexpr Duration kSlowRecurrenceTime = 10s;
+constexpr int kLongStallTimeoutCount = 12;  // About 4 ms on a local network.
 
 }  // namespace
 
@@ -31,6 +32,12 @@ void MemberLink::enter_core(transport::ConnectionPool& pool) {
 
 bool MemberLink::was_recently_slow() const {
   return is_slow() || timers_->get_time() < last_slow_reply_time_ + kSlowRecurrenceTime;
+}
+
+TimePoint MemberLink::get_long_stall_time() const {
+  const rpc::ClientConnection* const connection = channel.get_connection();
+  if (connection == nullptr || !connection->is_late()) return kNever;
+  return connection->get_late_since() + kLongStallTimeoutCount * connection->get_timeout();
 }
 
 wire::MemberProgress MemberLink::get_progress(Sequence settled_through) const {

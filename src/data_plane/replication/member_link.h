@@ -46,6 +46,9 @@ class MemberLink final : private transport::ChannelObserver {
   bool is_slow() const { return channel.is_slow(); }
   // The member is slow, or was so recently that it will probably be slow again.
   bool was_recently_slow() const;
+  // From the returned time on, hedges and bypasses exceed the HedgeBudget
+  // rather than wait for the failure timeout.
+  TimePoint get_long_stall_time() const;
   // Returns what the member must have for any later holder. The writes above `settled_through` were
   // not acknowledged, so it need not keep them.
   wire::MemberProgress get_progress(Sequence settled_through) const;

@@ -115,11 +115,12 @@ void ReadPath::hedge_late_reads() {
     // Behind a queue that both replicas share, a hedge would only lengthen it.
     if (!replica.channel.has_overtaken(group_.get_link(late_slots.front()).channel))
       return group_.schedule_step(group_.get_time() + replica.channel.get_timeout() / 4);
-    if (budget_.take_messages(1)) {
-      ++hedge_count_;
-      send_read(replica, request_id);
-      confirmer_.record_hedge(*operation);
-    }
+    const TimePoint long_stall_time = group_.get_link(late_slots.front()).get_long_stall_time();
+    if (!budget_.take_messages(1) && group_.get_time() < long_stall_time)
+      return group_.schedule_step(long_stall_time);
+    ++hedge_count_;
+    send_read(replica, request_id);
+    confirmer_.record_hedge(*operation);
   }
 }
 

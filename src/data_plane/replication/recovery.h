@@ -21,6 +21,14 @@ class Recovery {
   void abandon_sync();
   // Whether a sync within `quorum` would fail until the running round of repair has ended.
   bool awaits_repair(Quorum quorum) const;
+  // Abandons the sync if its target has stalled, and further writes would wait for its credit.
+  void abandon_stalled_sync() {
+    if (target_ == nullptr || target_->channel.has_credit() ||
+        target_->get_health() != Health::kStalled)
+      return;
+    abandon_sync();
+    group_.schedule_step(group_.get_time());
+  }
   void handle_accepted_view() { swap_sequence_min_ = group_.get_settled_through(); }
   void handle_failover();
   void handle_reset(const MemberLink& link);

@@ -76,6 +76,7 @@ bool WritePath::is_delayed_only_by(std::uint32_t slot) const {
 
 bool WritePath::start_next() {
   if (queued_.empty() || !has_sequences_left()) return false;
+  if (queued_.front().is_conforming()) recovery_.abandon_stalled_sync();
   if (!has_window(queued_.front()) && !promote_small_write()) {
     group_.schedule_future_step(queued_.front().get_reservation_time());
     return false;

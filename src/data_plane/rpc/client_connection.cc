@@ -17,6 +17,7 @@ constexpr Duration kTcpDelay = 100ms;
 constexpr std::uint32_t kDiscoverySweepCountMax = 64;
 constexpr std::uint8_t kBackoffCountMax = 24;
 constexpr int kLossCountMax = 8;
+constexpr int kStallTimeoutCount = 4;  // With their backoff, they take about 3 ms.
 // Each step of excess probes beyond those of two stalls doubles the minimum timeout. Reordering
 // looks like loss, which suspends the other backoff. See journal/bugs/probe-storm.md.
 constexpr int kStallProbeCount = 28;
@@ -149,6 +150,9 @@ void ClientConnection::on_arrival(const Arrival& arrival) {
       const bool has_waited = now - sample < absence_end_ && now <= absence_end_ + absence_time_;
       window_.record_round_trip(sample, now, has_waited ? absence_time_ : Duration{});
       if (is_probe_answer) {
+        // No queue delays the probes, so those of earlier stalls must not slow the next detection.
+        if (sample <= kTimeoutMin)
+          excess_probe_count_ = std::min<int>(excess_probe_count_, kSilenceProbeCountMax);
         // The timestamp has whole microseconds.
         answered_probe_times_[0] = std::max(answered_probe_times_[0], now - sample + 2us);
         if (header.packet_bytes >= kBasePacketBytes) answered_probe_times_[1] = now - sample + 2us;
@@ -171,6 +175,8 @@ void ClientConnection::on_arrival(const Arrival& arrival) {
   update_path(arrival);
   learn_timeout(/*has_loss=*/lost_count > 0 || arrival.follows_gap || has_missing_packets());
   if (lost_count > 0 || arrival.follows_gap) lossy_request_count_ = kLossyRequestCount;
+  // The samples of a stall would otherwise remain the round trip of an idle connection.
+  if (timeout_count_ >= kStallTimeoutCount && !is_path_long()) send_probe(path_, 0);
   receive_time_ = now;
   silence_probe_count_ = 0;
   listener_state_ = ListenerState::kUnchecked;

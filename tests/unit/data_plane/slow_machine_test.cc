@@ -177,6 +177,12 @@ TEST_F(SlowMachineTest, NodeWithAStallingCpuDelaysNoVolume) {
   expect_short_waits();
 }
 
+// The stalls use up the hedge budget, and leave idle connections only their own round trips.
+TEST_F(SlowMachineTest, NodeThatStallsTenTimesASecondDelaysNoVolume) {
+  run_stalls(100ms, [&](bool is_stalled) { cluster_.get_node(0).process.set_paused(is_stalled); });
+  expect_short_waits();
+}
+
 TEST_F(SlowMachineTest, StripesAreCleanSoonAfterANodeHasPausedFor8Seconds) {
   cluster_.get_node(0).process.set_paused(true);
   cluster_.loop.run_for(8s);
@@ -197,6 +203,45 @@ TEST_F(SlowMachineTest, ClientLeavesNoMemberAfterItsLinkHasStalledFor8Seconds) {
   EXPECT_EQ(outcome.statistics.failover_count, 0);
   EXPECT_EQ(outcome.statistics.busy_count, 0);
   EXPECT_EQ(outcome.statistics.pending_request_count, 0);
+}
+
+// A replica that has been left stalls again during its return.
+class StalledRejoinTest : public testing::Test {
+ protected:
+  StalledRejoinTest() {
+    cluster_.loop.run_for(2s);
+    volume_.set_load({.rate_iops = 8000, .stripe_index = 0});
+    get_node().process.set_paused(true);
+    cluster_.loop.run_for(200ms);
+    get_node().process.set_paused(false);
+  }
+
+  TestNode& get_node() { return cluster_.get_node(0); }
+  wire::StripeReport get_report() { return volume_.get_volume().get_report().stripes.front(); }
+
+  void expect_short_wait_for_stall(const std::function<bool()>& is_stall_due) {
+    ASSERT_TRUE(cluster_.loop.run_until(is_stall_due, 1s));
+    get_node().process.set_paused(true);
+    volume_.take_result();
+    cluster_.loop.run_for(100ms);
+    const std::vector<Duration> latencies = volume_.take_result().write_latencies;
+    EXPECT_GT(latencies.size(), 700);
+    EXPECT_LE(get_quantile(latencies, 1) / 1us, 10'000);
+    get_node().process.set_paused(false);
+    EXPECT_TRUE(cluster_.loop.run_until([&] { return get_report().is_clean; }, 5s));
+  }
+
+  TestCluster cluster_{std::uint64_t{256} << 20, 16 << 20, media::kNvmeProfile};
+  LoadedVolume volume_{cluster_, VolumeId{1}, {.reservation_iops = 10'000}, kBudget};
+};
+
+TEST_F(StalledRejoinTest, WritesDoNotWaitForTheCreditOfTheirForwards) {
+  expect_short_wait_for_stall(
+      [&] { return get_node().shard->get_statistics().forwarded_bytes > 0; });
+}
+
+TEST_F(StalledRejoinTest, WritesDoNotWaitForTheViewChange) {
+  expect_short_wait_for_stall([&] { return !get_report().is_available; });
 }
 
 // The traffic of other machines keeps a queue of 0 to 20 ms in each direction of each node's link.
