@@ -143,6 +143,7 @@ of its time; the [manual](../README.md#documentation) describes the present.
 - [NVMe/TCP as the host's block device, and its secret](nvme.md)
 - [The CSI driver](csi.md)
 - [The Cinder driver](cinder.md)
+- [A trial of the guides for Linux hosts, Kubernetes and OpenStack](guides-trial.md)
 - [One volume on several cores: dedicated network cores](network-cores.md)
 - [One volume on several cores](several-cores.md), and before that [idle cores that send](send-offload.md)
 - [How much an NBD export may do in one iteration](nbd-slices.md)

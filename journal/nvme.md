@@ -75,7 +75,9 @@ first two are in [the manual](../docs/performance.md).
   libnbd may also limit NBD's figure, and the two were not separated.
 - 1 MiB reads reach only 0.64 to 0.66 of NBD's rate, and writes 0.77 to 0.99. On a busy host the ratio of reads was 0.84 to 0.91,
   and the send took 42% of the agent's samples against 32% on a Unix socket, since loopback TCP also runs the receiver's
-  side. That explains only a part of the gap with pinned cores; the rest is not understood.
+  side. That explains only a part of the gap with pinned cores; the rest is not understood. With the later transport, blocking cores and a
+  load of 360, the agent spent 0.97 to 1.21 times NBD's CPU time on a byte of 1 MiB reads, and 1.02 to 1.13 on writes, in two rounds. The profile of reads had no entry of its own. That of writes had the
+  extra copy, 3% of the samples, which is the price of parsing only whole PDUs. So nothing was changed.
 - The main job's worst p99 was 0.33 to 0.43 of its budget, against 0.36 in one run through NBD. With all volumes on one agent it was 0.40, and 1.5
   times that without aggressors.
 

@@ -98,6 +98,7 @@ Each entry is named after the first script or test that showed its bug.
 - [Imports fill a link's queue before they have a congestion window](imports-fill-link-at-start.md)
 - [Tests that failed now and then](intermittent-test-failures.md)
 - [A new attach let the clients of a fenced export back in](interrupted-attach-revives-fenced-client.md)
+- [An interrupted image copy kept a Cinder volume on its host](interrupted-image-copy-keeps-volume.md)
 - [A joint view confined a client that paces](joint-view-confines-pacing-client.md)
 - [Known damage was forgotten, and was not repaired in clones](known-damage-is-forgotten.md)
 - [A crash forgot the later damage of a corrupt member](crash-forgets-later-damage.md)

@@ -305,6 +305,30 @@ class AttachmentTest(ManagerTest):
         self.detach_volume(volume, attachment_id)
         self.assertEqual([], self.show_volume(volume)["host_names"])
 
+    def test_mapping_of_an_interrupted_image_copy_is_released(self):
+        def interrupt_copy():
+            self.driver.initialize_connection(volume, {"host": FIRST_HOST})
+        volume = self.create_volume()
+        snapshot = self.create_snapshot(volume)
+        interrupt_copy()
+        self.check_data(volume, bytes(4096), SECOND_HOST)
+        self.assertEqual([], self.show_volume(volume)["host_names"])
+        interrupt_copy()
+        self.driver.revert_to_snapshot(self.context, volume, snapshot)
+        self.manager.delete_snapshot(self.context, snapshot)
+        interrupt_copy()
+        self.manager.delete_volume(self.context, volume)
+        self.assertNotIn(volume.name, self.list_volume_names())
+
+    def test_attachment_without_a_connector_keeps_its_mapping(self):
+        volume = self.create_volume()
+        self.driver.initialize_connection(volume, {"host": FIRST_HOST})
+        self.manager.attach_volume(self.context, volume.id, fake_constants.INSTANCE_ID, None,
+                                   "/dev/vdb", "rw", volume=volume)
+        volume.refresh()
+        self.assertRaisesRegex(exception.InvalidVolume, "cold instead of live",
+                               self.driver.initialize_connection, volume, {"host": SECOND_HOST})
+
     def test_failed_attach_undoes_only_its_own_assignment(self):
         def check_failure(pattern, expected_host_names):
             self.assertRaisesRegex(driver.CommandError, pattern, self.driver.initialize_connection,

@@ -88,6 +88,14 @@ def find_host_name(connector: Optional[Connector], host_names: list[str]) -> Opt
     return next((name for name in candidates if name in host_names), None)
 
 
+def is_attached(volume: Volume) -> bool:
+    """Whether Cinder has an attachment, other than one that is waiting for its connection."""
+    attachments = volume.volume_attachment
+    return len(attachments) > 1 or any(
+        attachment.connector or attachment.attach_status != "reserved"
+        for attachment in attachments)
+
+
 @interface.volumedriver
 class KeelDriver(driver.VolumeDriver):  # type: ignore[misc]
     """Keel volumes, as NVMe/TCP devices that each compute host gets from its own agent."""
@@ -197,6 +205,7 @@ class KeelDriver(driver.VolumeDriver):  # type: ignore[misc]
                               volume.name, snapshot["name"])
                     raise exception.VolumeIsBusy(volume_name=volume.name)
                 self._delete_snapshot(f"{volume.name}@{snapshot['name']}")
+            self._release_leftover_mappings(volume)
             self._run_as_tenant("volume", "delete", volume.name)
 
     def extend_volume(self, volume: Volume, new_size: int) -> None:
@@ -219,6 +228,7 @@ class KeelDriver(driver.VolumeDriver):  # type: ignore[misc]
             self._run_as_tenant("snapshot", "delete", snapshot_name)
 
     def revert_to_snapshot(self, context: Context, volume: Volume, snapshot: Snapshot) -> None:
+        self._release_leftover_mappings(volume)
         self._run_as_tenant("volume", "rollback", format_snapshot_name(snapshot))
 
     def snapshot_revert_use_temp_snapshot(self) -> bool:
@@ -236,7 +246,7 @@ class KeelDriver(driver.VolumeDriver):  # type: ignore[misc]
             raise exception.InvalidInput(
                 reason=f"neither ip={connector.get('ip')!r} nor host={connector.get('host')!r} of "
                        "the connector has a host's token; see `keel token list`")
-        assigned_names = self._run_as_tenant("volume", "show", volume.name)["host_names"]
+        assigned_names = self._release_leftover_mappings(volume, kept_host_name=host_name)
         if other_names := sorted(set(assigned_names) - {host_name}):
             raise exception.InvalidVolume(
                 reason=f"{volume.name} is assigned to host {other_names[0]}, and only one host can "
@@ -269,6 +279,19 @@ class KeelDriver(driver.VolumeDriver):  # type: ignore[misc]
                                        for attachment in volume.volume_attachment)
                 if attachment_count <= 1:
                     self._release_volume(volume, host_name, options.get("force", False))
+
+    def _release_leftover_mappings(self, volume: Volume, kept_host_name: str = "") -> list[str]:
+        """Returns the hosts that stay assigned.
+
+        Cinder records no attachment for an image copy or a backup, and so never ends the mapping of
+        one that a crash has interrupted.
+        """
+        host_names: list[str] = self._run_as_tenant("volume", "show", volume.name)["host_names"]
+        if is_attached(volume):
+            return host_names
+        for name in set(host_names) - {kept_host_name}:
+            self._release_volume(volume, name, is_forced=False)
+        return [name for name in host_names if name == kept_host_name]
 
     def _release_volume(self, volume: Volume, host_name: str, is_forced: bool) -> None:
         """Unmaps and unassigns. That fences a host that is unreachable, as in an evacuation."""
