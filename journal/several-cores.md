@@ -117,3 +117,8 @@ migration is not enough. The rings have two spare bytes, and a bitmap needs 128.
 
 One way remains: before it completes a request out of order, the agent could move that request's entry to the front of the available ring. The incomplete
 ones would then always be the last. It was not built. virtio lets only the driver write that ring, and a crash between the two stores leaves a ring that only Keel can repair.
+
+## Tests with guests
+
+The tests of migrations and agent restarts under QEMU (`test_migrated_guest.py`) also run with the stripes on booked helpers of both hosts. Three tests of NVMe/TCP
+run with a helper too. They found no error.
