@@ -49,7 +49,9 @@ its listing at other offsets. Packs now merge adjacent ranges.
 
 ## Speed
 
-No quiet machine was available, so all of this is from a guest with a load of 40 to 100. The CPU times are steadier than the rates.
+### On a loaded guest
+
+The first figures are from a guest with a load of 40 to 100. The CPU times are steadier than the rates.
 
 | CPU seconds for each GB | Backup | Restore |
 |---|---|---|
@@ -67,4 +69,31 @@ The engine can move stripes to [helper cores](several-cores.md), which should li
 | 0 | 511, 479, 639 | 298, 318, 458 | 2.4, 2.5, 2.3 | 502, 865, 1,433 |
 | 2 | 423, 746, 541 | 226, 443, 303 | 3.4, 2.7, 2.7 | 723, 1,078, 1,362 |
 
-So they are off by default. The next step is `bench/backup --helper-threads 2` on an idle machine. Of three more such runs at a load above 120, two showed no gain either, and one gave no result within its 70 s.
+So they were off by default at first, which was a wrong conclusion from a machine without idle CPUs. So was the neighbor's p99 of 1.2 to 4.7 ms beside restores.
+
+### On a quiet machine
+
+Profiles of all CPUs on the loaded guest showed three costs outside the data path:
+
+| Cost | Share of the samples | Change |
+|---|---|---|
+| The first touch of `ram` media | 32% in the first restore, 3% in the third | None: block devices do not grow |
+| Page faults in each pack's new buffer | Over 2% in a restore, and over 4% in the first | One malloc arena that keeps its memory until the job ends |
+| `std::ranges::copy` in libcurl's read callback, which was not compiled to `memmove` | 4% in a backup | `std::copy_n`. Its gain was not measured by itself |
+
+Then each variant restored 2 GiB twice and backed it up once, on 32 idle vCPUs with four pinned nodes. A premium neighbor had a p99 of 251 µs alone:
+
+| Helpers | In flight, MiB; request, KiB | One arena | Restore, MB/s | Its CPU s/GB | The neighbor's p99, µs | Backup, MB/s | Peak; idle memory, MiB |
+|---|---|---|---|---|---|---|---|
+| 0 | 8; 256 | No | 701, 626 | 2.6 | 255 | 1,060 | 427; 136 |
+| 0 | 8; 256 | Yes | 777, 791 | 2.3 | 272 | 1,182 | 190; 21 |
+| 2 | 8; 256 | No | 1,101, 1,117 | 3.4 | 301 | 1,207 | 445; 152 |
+| **2** | **8; 256** | **Yes** | 1,084, 971 | 3.1 | 285 | 1,194 | 207; 21 |
+| 4 | 8; 256 | Yes | 1,103, 1,113 | 4.0 | 309 | 1,172 | 221; 21 |
+| 2 | 2; 256 | Yes | 1,109, 1,092 | 3.0 | 289 | 1,153 | 212; 21 |
+| 2 | 32; 256 | Yes | 1,019, 1,068 | 3.1 | 285 | 1,185 | 204; 21 |
+| 2 | 8; 64 | Yes | 1,108, 1,124 | 3.0 | 272 | 1,147 | 203; 21 |
+| 2 | 2; 64 | Yes | 1,074, 982 | 3.1 | 268 | 1,161 | 205; 21 |
+
+Two helpers bring a restore near the default budget of 1,258 MB/s, and are now the default. The arena saves a tenth of the CPU time and half of the memory. Neither the depth nor the
+size of requests matters, and the restore's class at the shards needed no change. A volume with one stripe stays bound by one thread, which encrypts each block and sends it twice.

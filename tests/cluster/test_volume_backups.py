@@ -20,7 +20,7 @@ def test_backups_are_incremental_and_survive_the_deletion_of_any_other(backups):
     cluster, server = backups.cluster, backups.server
     disk = create_filled_volume(cluster, "20MiB", stripes=3)
     assert "no backup daemon is running" in backups.get_error("backup", "create", "data")
-    backups.start_daemon(helper_threads=2)
+    backups.start_daemon(helper_threads=0)
     history = []
 
     def take_backup(*flags):

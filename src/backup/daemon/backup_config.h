@@ -14,11 +14,9 @@ struct BackupConfig {
   S3Options bucket;
   std::uint32_t job_count_max = 4;
   std::uint32_t transfer_count_max = 16;  // Of each job.
-  // Further threads for each job's stripes. One thread restores at most about 850 MB/s, and two
-  // helpers halve the busiest thread's work. It is off, because they add 10 to 40% to the CPU time
-  // and were slower without idle CPUs. Try 2 on a machine with six idle CPUs for each job. See
-  // journal/backup-daemon.md.
-  std::uint32_t helper_count = 0;
+  // Further threads for each job's stripes, which it uses only while its own thread is saturated.
+  // They raise a restore from 780 to 1,100 MB/s. See journal/backup-daemon.md.
+  std::uint32_t helper_count = 2;
   Duration scan_interval = 5min;
 };
 
