@@ -67,4 +67,14 @@ device is the limit would otherwise delay requests that can still keep the stand
   remaining core, or 8.9 µs each, and a lone one takes 14 to 16. Only the good state meets that. The last two rows above may add to the third.
 - **The onset.** When all clients start at twice the peak together, the first requests take 470 to 690 ms in simulation. Each volume may send 320 conforming
   blocks, and receiving and answering those lone packets needs more than the whole core. No reply carries a slack until then.
-- `bench/overload --case twice-peak` has not run since. Its links, and not its shards, are the limit, so only the first cause can apply.
+
+## Links that are limited by their packet rate (open)
+`bench/overload --case twice-peak` did not change. At a load average of 85, it completed 26,000 of 27,000 IOPS with a p99 of 4.1 s, and 49,000 at twice the nominal peak.
+A request spent 156 ms in the network and 33 in the client. The rest was in the generator, whose own p99 lateness was 167 ms, and which repeats after `busy`.
+
+- **Its first phase already overloads the links.** The benchmark assumes 2.6 packets for a request, and leaves out epoch checks. A lone request has 4.0 to 4.3, so
+  "70% of the peak" is 108 to 116% of a link. It completes only because a long queue makes requests share packets. The load was left as it is.
+- **A storm also starts at a true 70%, without any lack of CPU time.** In a simulation with 60 clients and 200 µs for a packet, the first second had 2 probes for a request and a p99 of 118 ms.
+  Two packets in a queue exceed the minimum timeout of 250 µs, which grows only from 64 active connections on. Connections then left for TCP, which that simulation did not limit.
+
+The next attempt should let the minimum timeout follow the variation of the round trip, or limit a connection's probes to a share of its requests. Both delay the detection of failures.
