@@ -53,9 +53,11 @@ void DiskChecker::check_copies(const TrackedVolume& volume,
   }
   std::vector<std::unique_ptr<RecoveredStore>> stores(disks.size());
   const controller::VolumeRecord& record = cluster_.get_record(volume);
-  // A former holder may not know of a conversion to three copies.
+  // A former holder may not know of a conversion to three copies. A restored record may precede a
+  // conversion to two, until its verification.
   const std::uint32_t copy_count =
-      write.order.lease_epoch == record.lease.epoch
+      write.order.lease_epoch == record.lease.epoch &&
+              record.provenance == controller::Provenance::kVerified
           ? record.get_copy_count()
           : std::min(record.get_copy_count(), cluster_.get_options().layout.get_copy_count());
 
