@@ -173,6 +173,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A repeated trim let trimmed data return](repeated-trim-revives-data.md)
 - [Replacing a token took a node down](replaced-token-takes-node-down.md)
 - [A restore replayed requests instead of their effects](replayed-rollback-replaces-other-volume.md)
+- [Requests for reports kept the leader from starting rebuilds](report-requests-starve-rebuilds.md)
 - [A request at its own cap was called stalled](request-at-its-cap-called-stalled.md)
 - [A fully booked cluster misses reservations with a node down or a moving hot stripe](reservations-missed-with-node-down.md)
 - [Reads waited for a store's growth](reserved-first-writes-stall-reads.md)

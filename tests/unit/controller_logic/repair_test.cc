@@ -317,6 +317,18 @@ TEST_F(RepairTest, LeaseIsTakenOnlyFromAHolderThatStoppedReporting) {
             report.lease_epoch);
 }
 
+TEST_F(RepairTest, ReportRequestsInEveryPlanDoNotPreventARebuild) {
+  policy.holder_timeout = 0s;
+  add_nodes(4);
+  const wire::LeaseReport report = attach_degraded_volume();
+  wipe_node(get_slot_node(0));
+  for (int plan_count = 0; plan_count < 2; ++plan_count) {
+    commit_transaction(planner.plan_repairs(get_context()).transaction);
+    ASSERT_FALSE(send_report(report).is_fenced);
+  }
+  EXPECT_TRUE(get_stripe().candidate.has_value());
+}
+
 TEST_F(RepairTest, SilentHolderOfACleanVolumeKeepsItsLease) {
   add_nodes(3);
   create_small_volume("a");

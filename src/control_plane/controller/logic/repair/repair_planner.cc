@@ -132,7 +132,12 @@ RepairPlan RepairPlanner::plan_repairs(const Context& context) {
     }
   }
   if (!deletion.empty()) plan.transaction = std::move(deletion);
-  if (plan.transaction.empty()) plan_candidates(context, plan.transaction);
+  // With many degraded volumes, every plan has some lease to change, so the two take turns.
+  has_skipped_candidates_ = !plan.transaction.empty() && !has_skipped_candidates_;
+  if (!has_skipped_candidates_) {
+    if (Transaction candidates = plan_candidates(context); !candidates.empty())
+      plan.transaction = std::move(candidates);
+  }
   if (plan.transaction.empty()) plan.transaction = rebalancer_.plan_moves(context);
   expected_revisions_.clear();
   for (const Write& write : plan.transaction)
@@ -273,8 +278,9 @@ std::optional<VolumeRecord> RepairPlanner::plan_takeover(const Context& context,
   return changed;
 }
 
-void RepairPlanner::plan_candidates(const Context& context, Transaction& transaction) {
-  if (unvisited_volume_ids_.empty()) return;
+Transaction RepairPlanner::plan_candidates(const Context& context) {
+  if (unvisited_volume_ids_.empty()) return {};
+  Transaction transaction;
   Placer placer(context);
   std::vector<VolumeId> volume_ids(std::min(unvisited_volume_ids_.size(), kVisitedVolumeCountMax));
   std::copy_n(unvisited_volume_ids_.begin(), volume_ids.size(), volume_ids.begin());
@@ -304,6 +310,7 @@ void RepairPlanner::plan_candidates(const Context& context, Transaction& transac
       transaction.push_back(context.state.make_write(std::move(*changed)));
   }
   if (!transaction.empty()) transaction.push_back(context.state.make_admission_write());
+  return transaction;
 }
 
 }  // namespace keel::controller

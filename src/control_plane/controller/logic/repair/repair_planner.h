@@ -69,7 +69,7 @@ class RepairPlanner {
                                              Progress& progress) const;
   std::optional<VolumeRecord> plan_takeover(const Context& context, const VolumeRecord& volume,
                                             const Progress& progress) const;
-  void plan_candidates(const Context& context, Transaction& transaction);
+  Transaction plan_candidates(const Context& context);
 
   std::string holder_;
   std::map<VolumeId, Progress> progress_;
@@ -80,6 +80,7 @@ class RepairPlanner {
   std::size_t readmission_count_ = 0;  // A plan admits one waiting increase again, in turn.
   std::map<std::string, Revision> expected_revisions_;  // Of the last transaction, by key.
   bool has_conflict_ = false;
+  bool has_skipped_candidates_ = false;  // In the previous plan.
   Rebalancer rebalancer_;
 };
 
