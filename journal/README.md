@@ -162,7 +162,7 @@ of its time; the [manual](../README.md#documentation) describes the present.
 
 - [Running `cluster init` again](cluster-init.md)
 - [Packages, generated files and the test guest](installation.md)
-- [A review by a reader who did not write the code](code-review.md)
+- [A review by a model that did not write the code](code-review.md)
 - [The duration of CI](ci-time.md)
 - [Grouping the sources by plane](source-layout.md)
 - [The development cluster](development-cluster.md)

@@ -44,7 +44,7 @@ In Python 3 those are only class methods, so it checks none of the driver's oper
 
 The operations run through Cinder's own volume manager and os-brick, on a real cluster with two agents. Two parts are stand-ins there: `ssh`, and
 the kernel's initiator, for which a script copies the first 128 KiB between a file and the NVMe export. The installation test runs the forced
-command with Linux's initiator. [A trial by hand](guides-trial.md) had Cinder's API and scheduler, OpenSSH and Linux's initiator. **Nova has not been run.**
+command with Linux's initiator. [A trial of the guide](guides-trial.md) had Cinder's API and scheduler, OpenSSH and Linux's initiator. **Nova has not been run.**
 
 ## Wrong guesses
 

@@ -1,4 +1,4 @@
-# A review by a reader who did not write the code
+# A review by a model that did not write the code
 
 The problem: authors miss their own assumptions. A model that had not written the code reviewed it, apart from the scheduler, the transport and the
 holder. Scans covered every file. Reading covered the NBD server's handshake, commands and connection, the etcd client and cache, the `file` device,

@@ -45,7 +45,7 @@ One file includes gRPC, and uses its generic service, so there are no generated 
 completion queue and serves a call from start to end. The tests call with `curl`, which starts quickly in the emulated guest.
 Their messages come from the driver's own `csi.proto`, so only the runs below check its field numbers.
 
-## Runs by hand
+## Runs outside the tests
 
 Kubernetes 1.34.3 with containerd 1.6 had two emulated nodes, each with Debian's kernel 6.1 and an agent. Its control plane and the Keel cluster
 ran outside them, on a machine with a load of about 50 on 24 CPUs. The manifests were the package's, and buildah built the

@@ -48,4 +48,4 @@ snapshot was ready; the same `VolumeSnapshot` had worked before.
 - Three control machines. With several addresses on one interface, etcd rejected its peers, as the deployment guide says it does.
 - Cinder's `rootwrap` took too long in the emulator, and was replaced with a plain `exec` after the first image copy.
 
-`csi-sanity`, group snapshots and a database in a pod were [not repeated](csi.md#runs-by-hand).
+`csi-sanity`, group snapshots and a database in a pod were [not repeated](csi.md#runs-outside-the-tests).

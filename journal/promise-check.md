@@ -319,7 +319,7 @@ Not checked: NVMe/TCP and the native library with helpers, a migration of a real
 
 ## Both back ends, and two and three copies
 
-A model that had written none of the product compared the brief and [the promises](../docs/promises.md) with the check. It found these gaps:
+A model that had written none of the product compared the requirements and [the promises](../docs/promises.md) with the check. It found these gaps:
 
 | Promise | Gap | Now | A broken implementation that it detects |
 |---|---|---|---|

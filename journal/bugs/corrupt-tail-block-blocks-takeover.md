@@ -21,7 +21,7 @@ and the repair of corrupt blocks takes over, so only its own blocks fail. That h
 it, if all three have promised and two have it, or once the controller has given the absent member up. Until then the
 takeover waits, and the status says for what.
 
-Staging the write as a lost extent was the tester's suggestion. Tails, the log and the wire would all have needed a new
+Staging the write as a lost extent was suggested by the model that found the bug. Tails, the log and the wire would all have needed a new
 kind of write, and the write's intact blocks would have been lost too.
 
 A healthy member is asked first. A hung one is the last resort, and the takeover starts again without it if the other
