@@ -183,3 +183,21 @@ Those ratios omit what a variant saves the other clients. So whole clusters also
 The starved machines gain most, because their nodes no longer get the checks of all the reads that avoid them. At 11,000 IOPS they still completed
 only half of their load, with no idle CPU time. The longer timeout first failed two tests of saturated local links, by 2 and 3%, so it applies neither
 there nor beside bulk requests.
+
+## Starved machines share more packets
+
+The sharing delay followed the *lowest* sample of two rounds, which misses most of the queue of a machine that runs in bursts. A third run had 24 machines,
+three of them with 2 vCPUs, and whole clusters alternated three times.
+
+| Sharing delay | At 15,000 IOPS a node: the starved machines completed | Datagrams a request | The median machine's p50, ms | At 7,500: the last machine's p99, ms |
+|---|---|---|---|---|
+| As before | 83%, 73%, 61% | 1.89 | 16.3 | 692 |
+| Up to 48 ms in place of 16 | 71%, 67%, and below 67% | 1.90 | 15.9 | 240 |
+| And the time in the client's own socket counts | 71%, 78%, 74% | 1.87 | 16.2 | 152 |
+| **The typical round trip above 5 ms, up to 48 ms** | 82%, 86%, 88% | 1.71 | 16.1 | 133 |
+| Twice that, up to 64 ms | 87%, 83%, 83% | 1.58 | 16.1 | 177 |
+
+After a stall of a second, its delayed replies had raised the typical round trip, and a test's p99 was 58 ms in place of 21. They now count once.
+On local networks that rule moved `ReadsKeepTheirBudgetWhileANodeRejoinsOverASlowLink` to 5.01 ms, for a budget of 5, and they do not need it, so it is off there.
+**That test passes by chance:** at eight link rates within 1% of its own, the p99 was 3.9 to 6.0 ms without the new choice of members, and 4.0 to 5.0 with it.
+Over all 30 volumes it was 4.3 to 6.1 ms, so the cause is not its small sample.

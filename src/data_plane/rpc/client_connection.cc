@@ -34,7 +34,8 @@ constexpr std::uint8_t kEarlyProbeRequestCount = 8;
 // Requests that are on average more than this many sharing delays apart seldom share a packet.
 constexpr int kSharingIntervalFactor = 2;
 constexpr Duration kSharingDelayMax = 16 * kLongRoundTrip;
-constexpr Duration kLocalRoundTripMax = kLongRoundTrip / 4;
+constexpr Duration kLocalRoundTripMax = CongestionWindow::kLocalRoundTripMax;
+constexpr Duration kUnsharedRoundTripMax = 5 * kLongRoundTrip;  // The largest p99 budget.
 
 std::size_t get_index(Urgency urgency) { return static_cast<std::size_t>(urgency); }
 
@@ -89,11 +90,18 @@ MessageId ClientConnection::send_request(HeadParts head, const Buffer& data,
 }
 
 // Where packets limit a network, waiting for as long as its queue shortens that queue by as much.
-// See journal/packet-sharing.md.
+// The lowest recent round trip misses most of the queue of a machine that lacks CPU time, so the
+// typical one counts too. See journal/packet-sharing.md and journal/fleet-one-transport.md.
 Duration ClientConnection::get_sharing_delay() const {
   if (!is_established_ || !is_path_long()) return {};
-  return std::min(window_.get_base_round_trip() / kSharingDelayDivisor, kLongRoundTrip) +
-         std::min(window_.get_foreign_queue_delay(), kSharingDelayMax);
+  const Duration base = window_.get_base_round_trip();
+  Duration queue_delay = std::min(window_.get_foreign_queue_delay(), kSharingDelayMax);
+  if (base > kLocalRoundTripMax) {
+    const Duration excess =
+        window_.get_typical_round_trip() - std::max(kUnsharedRoundTripMax, base * 3 / 2);
+    queue_delay = std::max(queue_delay, std::min(excess, 3 * kSharingDelayMax));
+  }
+  return std::min(base / kSharingDelayDivisor, kLongRoundTrip) + queue_delay;
 }
 
 Duration ClientConnection::choose_sharing_delay() {

@@ -44,10 +44,14 @@ void CongestionWindow::update_typical_round_trip(Duration sample, TimePoint now)
     typical_round_trip_ = sample;
     return;
   }
-  const Duration change =
-      std::min(sample, kOutlierFactor * typical_round_trip_) - typical_round_trip_;
+  const Duration sample_max = kOutlierFactor * typical_round_trip_;
+  const TimePoint send_time = now - sample;
+  // A stall delays all packets of a round, and must not make the next requests wait for sharing.
+  if (sample > sample_max && send_time < round_start_ && base_round_trip_ > kLocalRoundTripMax)
+    return;
+  const Duration change = std::min(sample, sample_max) - typical_round_trip_;
   typical_round_trip_ +=
-      now > round_start_ + kSweepInterval ? change : change / kTypicalSampleCount;
+      send_time > round_start_ + kSweepInterval ? change : change / kTypicalSampleCount;
 }
 
 void CongestionWindow::finish_round(Duration last_sample, TimePoint now) {

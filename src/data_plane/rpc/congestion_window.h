@@ -17,6 +17,8 @@ class CongestionWindow {
   static constexpr std::uint32_t kBytesMax = 32 << 20;
   // The queue that bulk traffic may keep in a short path, and that prompt messages thus wait in.
   static constexpr Duration kTargetDelayMin = 250us;
+  // Only above this base does the typical round trip lengthen timeouts and sharing delays.
+  static constexpr Duration kLocalRoundTripMax = 250us;
 
   explicit CongestionWindow(std::uint32_t initial_bytes = kInitialBytes)
       : window_bytes_(initial_bytes), initial_bytes_(initial_bytes) {}

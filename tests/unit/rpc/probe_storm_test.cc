@@ -96,6 +96,21 @@ class ProbeStormTest : public testing::Test {
     start_requests(groups.size(), /*mean_interval=*/33ms, duration);
   }
 
+  // Each packet waits for up to `scale`, and a few for up to 16 times as long.
+  void add_heavy_tailed_delays(Duration scale) {
+    world.network.set_packet_filter([this, scale](const simulation::Packet& packet) {
+      Duration delay = world.random.draw_duration({}, scale);
+      for (int count = 0; count < 4 && world.random.draw_chance(0.3); ++count) delay *= 2;
+      TimePoint& arrival_time =
+          arrival_times[{simulation::SimulatedNetwork::get_host(packet.source),
+                         simulation::SimulatedNetwork::get_host(packet.destination)}];
+      arrival_time = std::max(arrival_time + 50us, world.loop.get_time() + delay);
+      world.loop.schedule(arrival_time - world.loop.get_time(),
+                          [this, packet] { world.network.send_packet(packet); });
+      return false;
+    });
+  }
+
   // From now on, `process` stalls for 2 to 64 ms about six times a second.
   void stall_at_random(simulation::Process& process) {
     Duration delay = world.random.draw_duration({}, 300ms);
@@ -235,23 +250,27 @@ TEST_F(ProbeStormTest, FrequentShortStallsOnALongPathAddFewProbes) {
 TEST_F(ProbeStormTest, HeavyTailOfDelaysAddsFewProbes) {
   set_one_way_latency(350us, 400us);
   add_groups(10);
-  world.network.set_packet_filter([this](const simulation::Packet& packet) {
-    Duration delay = world.random.draw_duration({}, 1ms);
-    for (int count = 0; count < 4 && world.random.draw_chance(0.3); ++count) delay *= 2;
-    TimePoint& arrival_time =
-        arrival_times[{simulation::SimulatedNetwork::get_host(packet.source),
-                       simulation::SimulatedNetwork::get_host(packet.destination)}];
-    arrival_time = std::max(arrival_time + 50us, world.loop.get_time() + delay);
-    world.loop.schedule(arrival_time - world.loop.get_time(),
-                        [this, packet] { world.network.send_packet(packet); });
-    return false;
-  });
+  add_heavy_tailed_delays(1ms);
   start_requests(10, /*mean_interval=*/16ms, /*duration=*/7s);
   world.loop.run_for(2s);
   take_latencies();
   const std::uint64_t initial_probe_count = get_probe_count();
   world.loop.run_for(4s);
   EXPECT_LE((get_probe_count() - initial_probe_count) * 1000 / take_latencies().size(), 20);
+}
+
+TEST_F(ProbeStormTest, RequestsSharePacketsBehindAQueueThatIsOftenShort) {
+  set_one_way_latency(350us, 400us);
+  add_groups(1);
+  add_heavy_tailed_delays(8ms);
+  start_requests(1, /*mean_interval=*/4ms, /*duration=*/7s);
+  world.loop.run_for(2s);
+  take_latencies();
+  const Statistics& statistics = cores[0].client.get_statistics();
+  const std::uint64_t initial_packet_count = statistics.sent_packet_count;
+  world.loop.run_for(4s);
+  EXPECT_LE((statistics.sent_packet_count - initial_packet_count) * 100 / take_latencies().size(),
+            60);
 }
 
 // The core runs for 1 ms in every 3, so it misses most of its deadlines.
