@@ -54,10 +54,12 @@ void DiskChecker::check_copies(const TrackedVolume& volume,
   std::vector<std::unique_ptr<RecoveredStore>> stores(disks.size());
   const controller::VolumeRecord& record = cluster_.get_record(volume);
   // A former holder may not know of a conversion to three copies. A restored record may precede a
-  // conversion to two, until its verification.
+  // conversion to two, and then knows neither of that nor of the holder.
+  const bool is_recorded_holder = write.order.lease_epoch == record.lease.epoch &&
+                                  record.lease.holder_kind != controller::HolderKind::kNone &&
+                                  record.provenance == controller::Provenance::kVerified;
   const std::uint32_t copy_count =
-      write.order.lease_epoch == record.lease.epoch &&
-              record.provenance == controller::Provenance::kVerified
+      is_recorded_holder
           ? record.get_copy_count()
           : std::min(record.get_copy_count(), cluster_.get_options().layout.get_copy_count());
 

@@ -492,10 +492,11 @@ TEST_F(SnapshotScheduleTest, ReaderThatReachesNoReplicaWithItsSnapshotReadsNoZer
   EXPECT_EQ(wait_for_outcome(outcome).content_id, x1_);
 }
 
-using StripedSnapshotTest = ScriptFixture;
+// The parameter is whether the members are killed, which breaks the view, or only cut off.
+class StripedSnapshotTest : public ScriptFixture, public testing::WithParamInterface<bool> {};
 
 // The second write depends on the first, which follows the marker of its stripe.
-TEST_F(StripedSnapshotTest, WriteDoesNotOvertakeTheMarkerOfAStalledStripe) {
+TEST_P(StripedSnapshotTest, WriteDoesNotOvertakeTheMarkerOfAStalledStripe) {
   TrackedVolume& volume =
       cluster_.create_volume({.stripe_count = 2}, {2UL * kChunkBlockCount, 2, 1, context_.random});
   const auto attach_volume = [&](TrackedVolume& tracked) -> LeaseSession& {
@@ -513,7 +514,11 @@ TEST_F(StripedSnapshotTest, WriteDoesNotOvertakeTheMarkerOfAStalledStripe) {
     return std::ranges::count(stripes[1].members, member.store_id, &controller::Member::store_id) ==
            0;
   });
-  for (const int index : {0, 1}) isolate(cluster_.get_store_node(members[index].store_id));
+  const std::array nodes{&cluster_.get_store_node(members[0].store_id),
+                         &cluster_.get_store_node(members[1].store_id)};
+  for (SimulatedNode* node : nodes) GetParam() ? node->crash(CrashKind::kKill) : isolate(*node);
+  if (GetParam()) start_request(holder, Operation::kRead, kX);
+  cluster_.run_for(GetParam() ? 200ms : 0ms);
   write(holder, kY);
   cluster_.get_control_plane().execute([&](const auto& logic) {
     return controller::plan_snapshot_creation(logic, {volume.name, "snapshot", "request"}, 0);
@@ -523,11 +528,13 @@ TEST_F(StripedSnapshotTest, WriteDoesNotOvertakeTheMarkerOfAStalledStripe) {
   const PendingOutcome second_write = start_request(holder, Operation::kWrite, kX);
   cluster_.run_for(10ms);
   ASSERT_FALSE(second_write->has_value());
-  for (const int index : {0, 1}) reconnect(cluster_.get_store_node(members[index].store_id));
+  for (SimulatedNode* node : nodes) GetParam() ? node->start() : reconnect(*node);
   wait_until([&] { return !cluster_.get_record(volume).is_snapshot_pending; });
 
   EXPECT_EQ(read(attach_volume(cluster_.add_reader(volume, "snapshot")), kX), ContentId::kZeros);
 }
+
+INSTANTIATE_TEST_SUITE_P(CutOffOrKilled, StripedSnapshotTest, testing::Bool());
 
 TEST(SnapshotCheckerTest, AcceptsOnlyWhatAPowerLossCouldLeave) {
   std::string violation;

@@ -321,9 +321,10 @@ TEST_F(RepairTest, ReportRequestsInEveryPlanDoNotPreventARebuild) {
   policy.holder_timeout = 0s;
   add_nodes(4);
   const wire::LeaseReport report = attach_degraded_volume();
-  wipe_node(get_slot_node(0));
+  set_node_state(get_slot_node(0), NodeState::kDraining);
   for (int plan_count = 0; plan_count < 2; ++plan_count) {
     commit_transaction(planner.plan_repairs(get_context()).transaction);
+    EXPECT_EQ(state.get_volume("a").lease.is_report_requested, plan_count == 0);
     ASSERT_FALSE(send_report(report).is_fenced);
   }
   EXPECT_TRUE(get_stripe().candidate.has_value());
