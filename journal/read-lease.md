@@ -38,7 +38,7 @@ Two members of any one stripe renew the lease for all stripes, and every reply t
 counts. A new holder in turn starts its wait only when it has promises for all stripes.
 
 Packets for each request beyond the requests and their replies, at 5 Poisson requests a second on
-simulated time (`read_lease_test.cc`, 2,000 requests; the three nodes share packets, so a fleet has more):
+simulated time (`epoch_check_test.cc`, 2,000 requests; the three nodes share packets, so a fleet has more):
 
 | Stripes | Reads | A lease for each stripe | One lease, renewed by every reply |
 |---|---|---|---|

@@ -66,5 +66,5 @@ chance: at nine rates within 2.5% of its own, the longest wait was 42 to 94 ms w
 
 A takeover's first write is 2 s sooner. That restores the 8 s in which a migration's source continues after the destination's failure.
 
-**Tests.** `SharedClockTest`, `ReadLeaseTest`, `MigrationTest.SourceWritesWithinEightSecondsOfTheFailureOfTheDestination`, and the mutations
+**Tests.** `SharedClockTest`, `EpochCheckTest`, `MigrationTest.SourceWritesWithinEightSecondsOfTheFailureOfTheDestination`, and the mutations
 of `read_lease.toml`.

@@ -45,4 +45,4 @@ Two *separate* virtual machines that pause together.
 
 ## Tests
 
-`ReadLeaseTest.AReadCompletesOnAVerySlowNetwork` and `SharedClockTest`.
+`EpochCheckTest.AReadCompletesOnAVerySlowNetwork` and `SharedClockTest`.

@@ -31,14 +31,14 @@ double measure_extra_packets(std::uint32_t stripe_count, double read_fraction,
   return static_cast<double>(cluster.network.get_packet_count() - expected_count) / kRequestCount;
 }
 
-TEST(ReadLeaseTest, ALoneReadSendsOneEpochCheck) {
+TEST(EpochCheckTest, ALoneReadSendsOneEpochCheck) {
   for (const std::uint32_t stripe_count : {4, 32}) {
     EXPECT_LT(measure_extra_packets(stripe_count, 0.7), 0.4) << stripe_count;
     EXPECT_LT(measure_extra_packets(stripe_count, 1), 0.6) << stripe_count;
   }
 }
 
-TEST(ReadLeaseTest, LatencyOutliersAddFewPackets) {
+TEST(EpochCheckTest, LatencyOutliersAddFewPackets) {
   const simulation::LatencyModel latency{.outlier_probability = 0.02};
   double extra_packets_max = 0;
   for (const std::uint32_t stripe_count : {4, 32}) {
@@ -50,7 +50,7 @@ TEST(ReadLeaseTest, LatencyOutliersAddFewPackets) {
   test::expect_known_issue([&] { EXPECT_LT(extra_packets_max, 0.4); });
 }
 
-TEST(ReadLeaseTest, TheEpochCheckAddsNoLatency) {
+TEST(EpochCheckTest, TheEpochCheckAddsNoLatency) {
   TestCluster cluster;
   TestClient client{cluster, TestCluster::make_lease(4, {.reservation_iops = 8000})};
   client.run(Operation::kWrite, 0, kBlockBytes);
@@ -65,7 +65,7 @@ TEST(ReadLeaseTest, TheEpochCheckAddsNoLatency) {
 }
 
 // All round trips vary from 0.8 to 2.8 ms, and those of one node become 4 ms longer.
-TEST(ReadLeaseTest, ReadsAndTheirChecksAvoidTheSlowestMemberOnANetworkWithJitter) {
+TEST(EpochCheckTest, ReadsAndTheirChecksAvoidTheSlowestMemberOnANetworkWithJitter) {
   TestCluster cluster;
   cluster.network.set_options({.latency = {400us, 1400us, 0}});
   LoadedVolume volume{cluster, VolumeId{1}, {.reservation_iops = 2000}, 5ms};
@@ -79,7 +79,7 @@ TEST(ReadLeaseTest, ReadsAndTheirChecksAvoidTheSlowestMemberOnANetworkWithJitter
 }
 
 // A round trip takes 2 ms. The check of the second read confirms the first one too.
-TEST(ReadLeaseTest, AReadThatFollowsAWriteSharesTheNextConfirmation) {
+TEST(EpochCheckTest, AReadThatFollowsAWriteSharesTheNextConfirmation) {
   TestCluster cluster;
   cluster.network.set_options({.latency = {1ms, 1ms, 0}, .split_probability = 0});
   TestClient client{cluster, TestCluster::make_lease(1, {.reservation_iops = 8000})};
@@ -97,7 +97,7 @@ TEST(ReadLeaseTest, AReadThatFollowsAWriteSharesTheNextConfirmation) {
   EXPECT_LT((follower.completion_time - start_time) / 1us, 3500) << "two round trips take 4 ms";
 }
 
-TEST(ReadLeaseTest, AReadAfterAnIdlePeriodDoesNotWaitForTheOtherReplica) {
+TEST(EpochCheckTest, AReadAfterAnIdlePeriodDoesNotWaitForTheOtherReplica) {
   Duration shortest_latency = Duration::max();
   // One of the two reads goes to the replica that is not paused.
   for (const std::uint32_t paused_node_index : {0, 1}) {
@@ -112,7 +112,7 @@ TEST(ReadLeaseTest, AReadAfterAnIdlePeriodDoesNotWaitForTheOtherReplica) {
   EXPECT_LT(shortest_latency, 2ms);
 }
 
-TEST(ReadLeaseTest, AReadCompletesOnAVerySlowNetwork) {
+TEST(EpochCheckTest, AReadCompletesOnAVerySlowNetwork) {
   TestCluster cluster;
   TestClient client{cluster, TestCluster::make_lease(1)};
   client.run(Operation::kWrite, 0, kBlockBytes);
