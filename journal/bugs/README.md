@@ -170,6 +170,7 @@ Each entry is named after the first script or test that showed its bug.
 - [A repeated detach left a stale replica that counted as clean](repeated-detach-hides-stale-replica.md)
 - [Repeated stalls of a node delayed requests by 40 ms](repeated-stalls-delay-requests.md)
 - [Repeated reads were missing from the dirty log](repeated-read-not-logged.md)
+- [A repeated request mixed two snapshots in one backup](repeated-request-mixes-snapshots.md)
 - [A repeated trim let trimmed data return](repeated-trim-revives-data.md)
 - [Replacing a token took a node down](replaced-token-takes-node-down.md)
 - [A restore replayed requests instead of their effects](replayed-rollback-replaces-other-volume.md)

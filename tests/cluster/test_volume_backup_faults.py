@@ -4,7 +4,8 @@ import signal
 
 import pytest
 
-from checked_disk import create_filled_volume
+from api_client import ApiClient
+from checked_disk import BLOCK_BYTES, create_filled_volume
 from harness import MIB, wait_until
 from restore_operator import Operator
 from volume_backups import needs_minio
@@ -15,6 +16,12 @@ pytestmark = needs_minio
 SLOW_DAEMON = {"bandwidth": "2MiB/s", "transfers_per_job": 1}
 
 
+def wait_for_checkpoint(server):
+    # The second pack is followed by a checkpoint, whose object is then longer than an empty one.
+    wait_until(lambda: any("/checkpoints/" in key and size > 104
+                           for key, size in server.list_objects().items()), "it has a checkpoint")
+
+
 def test_other_daemon_resumes_a_backup_and_a_paused_one_changes_nothing(backups):
     cluster, server = backups.cluster, backups.server
     disk = create_filled_volume(cluster, "96MiB", stripes=2)
@@ -22,9 +29,7 @@ def test_other_daemon_resumes_a_backup_and_a_paused_one_changes_nothing(backups)
     paused = backups.start_daemon("paused", **SLOW_DAEMON)
     backups.exit_stack.callback(paused.send_signal, signal.SIGCONT)
     job = backups.run_backup("create", "data", "--no-wait")
-    # The second pack is followed by a checkpoint, whose object is then longer than an empty one.
-    wait_until(lambda: any("/checkpoints/" in key and size > 104
-                           for key, size in server.list_objects().items()), "it has a checkpoint")
+    wait_for_checkpoint(server)
     paused.send_signal(signal.SIGSTOP)
     early_keys = {key for key in server.list_objects() if "/packs/" in key}
     disk.write_random_blocks(10)
@@ -126,6 +131,31 @@ def test_restore_of_the_control_plane_leaves_no_objects_of_an_unfinished_backup(
     operator.restore_and_finish()
     backups.start_daemon("second")
     backups.run_backup("delete", backups.run_backup("create", "data")["backup_id"])
+    assert backups.server.list_objects() == {}
+
+
+def test_request_repeated_after_a_restore_of_the_control_plane_backs_up_one_snapshot(
+        backups, tmp_path):
+    def request_backup():
+        status, job = ApiClient(backups.cluster).call_api(
+            "post", "/v1/backups", {"volume_names": ["data"], "request_id": "nightly"})
+        assert status == 200, job
+        return job
+
+    operator = Operator(backups.cluster, tmp_path / "control-plane.backup")
+    disk = create_filled_volume(backups.cluster, "96MiB")
+    operator.run_controller("backup")
+    daemon = backups.start_daemon("slow", **SLOW_DAEMON)
+    request_backup()
+    wait_for_checkpoint(backups.server)
+    daemon.kill()
+    for offset in 0, 96 * MIB - BLOCK_BYTES:
+        disk.write_range(offset, BLOCK_BYTES)
+    operator.restore_and_finish()
+    backups.start_daemon("second")
+    job = backups.wait_for_job(request_backup())
+    backups.verify_restore(job, disk.expected_data)
+    backups.run_backup("delete", job["backup_id"])
     assert backups.server.list_objects() == {}
 
 

@@ -95,8 +95,7 @@ class Uploader {
 
   // Each attempt has its own, so that a paused one cannot replace a later one's.
   bool load_checkpoint() {
-    for (const std::string& key :
-         bucket_.list_keys(keys_.checkpoint_prefix + request_.backup_id + "-")) {
+    for (const std::string& key : bucket_.list_keys(checkpoint_prefix_)) {
       Checkpoint checkpoint = decode_checkpoint(bucket_.read_object(key).get_payload());
       if (checkpoint.finished_part.end_offset_bytes > get_index().end_offset_bytes)
         checkpoint_ = std::move(checkpoint);
@@ -132,8 +131,7 @@ class Uploader {
     Object object = encode_checkpoint(checkpoint_);
     const Duration interval =
         request_.policy.checkpoint_interval * (1 + (object.bytes.size() >> 20));
-    bucket_.write_object(fmt::format("{}{}-{}", keys_.checkpoint_prefix, request_.backup_id,
-                                     request_.attempt_number),
+    bucket_.write_object(checkpoint_prefix_ + std::to_string(request_.attempt_number),
                          std::move(object));
     next_checkpoint_time_ = BootClock::now() + interval;
   }
@@ -256,6 +254,8 @@ class Uploader {
   const api::BackupMember& member_;
   const VolumeKeys keys_{member_.lineage_id};
   const std::uint64_t backup_id_ = parse_hex(request_.backup_id);
+  const std::string checkpoint_prefix_ = fmt::format("{}{}-{}-", keys_.checkpoint_prefix,
+                                                     request_.backup_id, request_.creation_time_ms);
   Checkpoint checkpoint_;
   TimePoint next_checkpoint_time_;
   std::uint64_t uploaded_bytes_ = 0;
