@@ -28,7 +28,7 @@ use the same timeout, and a verdict takes several. On a short path it is now at 
 | Without the bound (512) | 3,930 | 0 |
 | With it, while the host stole 0.5 to 2.4 s in that phase | 276, 322, 119 | 0.55, 0.34, 0.68 |
 
-The better design is probably a separate timeout for probes, which a shard answers at once.
+The better design is probably a separate timeout for probes, which a shard answers at once. [Later traces](repeated-stalls-delay-requests.md#failed-attempts) gave no reason to build it.
 
 ## The overload
 At its start, a volume accepts up to 650 requests, which then wait in the client. A trace showed that they count as within the reservation, of which an idle volume
@@ -57,4 +57,4 @@ The only run with the bound had 125, while the host stole 8.4 s in that phase, a
 | With it, and 4.3 s of steal time | 544 | 1,068 | 374 | 1,340 | 99.7% |
 
 The pause was worse in both runs with the bound, which so few runs cannot tell from chance. The partition was skipped.
-**In all three runs, no rejoin or resync was reported healthy within its phase.** That was not traced.
+**In all three runs, no rejoin or resync was reported healthy within its phase.** The cause was [the placement](paired-nodes.md), and not the bound.

@@ -27,6 +27,11 @@ Two further waits concern a replica that stalls while it returns from a failover
   because the storm itself hides the queue. It also gained little, since a stall looks like both.
 - **A separate timeout for probes** was not built. In traces of `bench/failover`, the timeouts at a failover were 0.3 to 5 ms, far below
   [their bound](backlog-slows-failover.md), and no request waited over 72 ms for a view.
+- **Forwards with the priority of their write.** They are bulk work, and the view of a rejoin follows them. Beside saturated shards on simulated time, the longest
+  premium write of three rejoins took 11, 15 and 13 ms with that priority, and 9, 17 and 12 without. It was undone.
 
 ## What remains
-With stalls and pauses of up to 20 ms, which is 50 stalls a second, the longest request is 19 ms and a light volume's p99 up to 14. It was 32 and 16.
+With 300 active connections, a shard's timeout is 2 ms, so the budget's exception begins only after 24 ms. That is probably too late for `bench/slow-nodes --fan-in`, whose reads took
+39 to 106 ms before these changes. A fixed 4 ms on short paths is the next thing to measure, beside `ProbeStormTest`.
+
+With stalls and pauses of up to 20 ms, which is about 50 stalls a second, the longest request is 19 ms and a light volume's p99 up to 14. It was 32 and 16.
