@@ -254,8 +254,10 @@ class Uploader {
   const api::BackupMember& member_;
   const VolumeKeys keys_{member_.lineage_id};
   const std::uint64_t backup_id_ = parse_hex(request_.backup_id);
+  // After a restore of the control plane, a repeated request has the backup_id of a lost job, whose
+  // checkpoints describe another snapshot.
   const std::string checkpoint_prefix_ = fmt::format("{}{}-{}-", keys_.checkpoint_prefix,
-                                                     request_.backup_id, request_.creation_time_ms);
+                                                     request_.backup_id, member_.snapshot_time_ms);
   Checkpoint checkpoint_;
   TimePoint next_checkpoint_time_;
   std::uint64_t uploaded_bytes_ = 0;

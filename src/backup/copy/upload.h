@@ -26,10 +26,7 @@ struct UploadRequest {
   std::vector<api::BackupMember> bases;
   // Gets the bytes that all attempts have uploaded so far.
   std::function<void(std::uint64_t)> on_progress;
-  UploadPolicy policy{};
-  // Identifies the snapshot. After a restore of the control plane, a repeated request has the
-  // backup_id of a lost job, whose checkpoints describe another snapshot.
-  std::uint64_t creation_time_ms = 0;
+  UploadPolicy policy;
 };
 
 // Writes the packs and the index of `volume`, and records them in `member`, which must describe its

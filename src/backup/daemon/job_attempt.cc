@@ -106,15 +106,10 @@ void JobAttempt::create_backup(const Bucket& bucket) {
       const bool has_base =
           std::ranges::count(bases_, member.lineage_id, &api::BackupMember::lineage_id) > 0;
       total_bytes_ = finished_bytes + (has_base ? snapshot.booked_bytes : snapshot.allocated_bytes);
-      upload_volume(
-          bucket, volume,
-          {.backup_id = backup_.backup_id,
-           .attempt_number = job_.attempt_number,
-           .base_snapshots = volume.get_base_snapshots(),
-           .bases = bases_,
-           .on_progress = [&](std::uint64_t bytes) { done_bytes_ = finished_bytes + bytes; },
-           .creation_time_ms = backup_.creation_time_ms},
-          member);
+      upload_volume(bucket, volume,
+                    {backup_.backup_id, job_.attempt_number, volume.get_base_snapshots(), bases_,
+                     [&](std::uint64_t bytes) { done_bytes_ = finished_bytes + bytes; }},
+                    member);
       report_backup();
     }
     done_bytes_ = finished_bytes += member.uploaded_bytes;
