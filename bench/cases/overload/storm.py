@@ -12,14 +12,16 @@ NODE_NUMBER = 1
 KILL_SECONDS = 2
 START_SECONDS = 4
 RETURN_SECONDS_MAX = 10
+RESERVATION_SHARE = 0.9  # With less, the default capacity does not admit 2,000 clients.
 
 
 def make_scenario(scale: Scale, client_count: int, has_backoff: bool, read_share: float) -> Json:
     first_worker = scale.aggressor_worker_count + 1
+    rate_iops = 2.5 * scale.client_worker_count
     # With four nodes and two stripes, nearly every client has a member on each node.
     clients = {"name": "clients", "count": client_count, "own_client": True,
                "backoff": has_backoff, "stripes": 2, "working_set": "256KiB",
-               "reservation_iops": 20, "rate_iops": 2.5 * scale.client_worker_count,
+               "reservation_iops": math.ceil(rate_iops / RESERVATION_SHARE), "rate_iops": rate_iops,
                "workers": f"{first_worker}-{first_worker + scale.client_worker_count - 1}"}
     return {"group": [*scale.make_tenants(), clients],
             "phase": [{"name": "storm", "wait_healthy": "60s", "warm_up": "2s", "windows": True,
