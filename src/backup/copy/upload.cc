@@ -254,8 +254,8 @@ class Uploader {
   const api::BackupMember& member_;
   const VolumeKeys keys_{member_.lineage_id};
   const std::uint64_t backup_id_ = parse_hex(request_.backup_id);
-  // After a restore of the control plane, a repeated request has the backup_id of a lost job, whose
-  // checkpoints describe another snapshot.
+  // A request_id that is used again gives the backup_id of a cancelled job, whose paused daemon may
+  // have left a checkpoint of another snapshot.
   const std::string checkpoint_prefix_ = fmt::format("{}{}-{}-", keys_.checkpoint_prefix,
                                                      request_.backup_id, member_.snapshot_time_ms);
   Checkpoint checkpoint_;

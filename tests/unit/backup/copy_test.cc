@@ -166,6 +166,21 @@ TEST_F(CopyTest, AppendedDataRewritesNoFullSegment) {
   expect_restorable(backups.back());
 }
 
+TEST_F(CopyTest, CheckpointOfAnotherSnapshotIsIgnored) {
+  write_range({0, kVolumeBytes});
+  Backup backup = take_snapshot();
+  store.before_request = [&] {
+    if (store.objects.size() == 10) throw Error(StatusCode::kUnavailable, "injected");
+  };
+  EXPECT_THROW(upload_backup(backup, {}), Error);
+  store.before_request = [] {};
+  write_range({0, kVolumeBytes});
+  backup.snapshot = volume;
+  ++backup.info.members.front().snapshot_time_ms;
+  upload_backup(backup, {});
+  expect_restorable(backup);
+}
+
 TEST_F(CopyTest, LaterAttemptUploadsOnlyTheRest) {
   write_range({0, kVolumeBytes});
   Backup backup = take_snapshot();

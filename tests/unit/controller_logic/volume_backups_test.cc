@@ -48,12 +48,12 @@ class VolumeBackupsTest : public LogicTest {
   }
 
   BackupJobInfo queue_job(const auto& plan, auto request) {
-    request.request_id = std::to_string(random());
+    if (!request.request_id) request.request_id = std::to_string(random());
     execute_timed_plan([&](const Context& context, std::uint64_t time_ms) {
       return plan(context, request, time_ms);
     });
     advance_jobs();
-    return get_job(get_context(), get_job_id(api::kDefaultTenant, *request.request_id)).info;
+    return get_job(get_context(), get_job_id(get_context(), *request.request_id)).info;
   }
 
   BackupJobInfo create_backup(const std::string& volume_name) {
@@ -113,6 +113,20 @@ TEST_F(VolumeBackupsTest, JobsSpreadOverDaemonsAndThoseOfOneVolumeRunInOrder) {
   EXPECT_NE(create_backup("b").daemon_name.value(), first.daemon_name.value());
   report_result(first);
   EXPECT_EQ(get_job(get_context(), waiting.job_id).info.state, BackupJobState::kRunning);
+}
+
+TEST_F(VolumeBackupsTest, JobThatARestoreHasDroppedCannotFinishItsRepetition) {
+  const BackupJobInfo creation = create_backup("a");
+  report_result(creation);
+  api::RestoreBackupRequest request{creation.backup_id, {"c"}};
+  request.request_id = "repeated";
+  const BackupJobInfo lost_job = queue_job(plan_backup_restore, request);
+  commit_transaction({make_job_removal(state, get_job(get_context(), lost_job.job_id)),
+                      state.make_write(kRestoreKey, RestoreRecord{Revision{1000}})});
+  request.volume_names = {"d"};
+  queue_job(plan_backup_restore, request);
+  EXPECT_THROW(report_result(lost_job), Error);
+  EXPECT_TRUE(state.get_volume("d").backup_access);
 }
 
 TEST_F(VolumeBackupsTest, OnlyTheCurrentAttemptOfARestoreAttachesAndReports) {

@@ -63,14 +63,14 @@ std::string VolumeBackupApi::queue_job(Transaction (*plan)(const Context&, const
                                                            std::uint64_t),
                                        const ApiRequest& request) {
   const auto decoded = decode_identified_request<Request>(request);
-  const std::string job_id = get_job_id(request.tenant, decoded.request_id.value());
-  request.audit_object = job_id;
+  std::string job_id;
   // A restore creates volumes, and only etcd and its backup have their keys.
   constexpr bool kCreatesVolumes = std::same_as<Request, api::RestoreBackupRequest>;
   if (kCreatesVolumes) database_.get_backup().check_writable();
   std::string reply = execute_request(
       request,
       [&](const Context& context) {
+        request.audit_object = job_id = get_job_id(context, decoded.request_id.value());
         if (const std::string evidence = database_.describe_loss_evidence(); !evidence.empty())
           throw Error(StatusCode::kConflict, evidence);
         return plan(context, decoded, get_unix_time_ms());

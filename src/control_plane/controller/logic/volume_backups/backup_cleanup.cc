@@ -107,8 +107,8 @@ Transaction plan_cleanup(const Context& context, BackupJobRecord job, std::uint6
 
   if (changes_backup && kind == BackupJobKind::kCreate) {
     if (!has_succeeded(job)) {
-      transaction = make_backup_deletion(
-          state, *backup, get_job_id(context.tenant, "failed " + job.info.job_id), time_ms);
+      transaction = make_backup_deletion(state, *backup,
+                                         get_job_id(context, "failed " + job.info.job_id), time_ms);
     }
     add_schedule_result(state, job, backup->info, time_ms, transaction);
   } else if (changes_backup && has_succeeded(job)) {

@@ -27,7 +27,7 @@ std::optional<std::string> admit_job(const Context& context,
                                      const std::optional<std::string>& request_id) {
   api::validate_name("request_id", request_id.value_or(""));
   const BackupTable& table = context.state.get_backup_table();
-  std::string job_id = get_job_id(context.tenant, request_id.value_or(""));
+  std::string job_id = get_job_id(context, request_id.value_or(""));
   if (table.find_job(job_id) != nullptr) return std::nullopt;
   if (std::ranges::none_of(table.daemons,
                            [&](const auto& entry) { return is_up(context, entry.second); })) {
@@ -89,8 +89,10 @@ const BackupRecord& get_complete_backup(const Context& context, const std::strin
 
 }  // namespace
 
-std::string get_job_id(std::string_view tenant, std::string_view request_id) {
-  const security::Sha256 digest = security::compute_sha256(qualify_name(tenant, request_id));
+std::string get_job_id(const Context& context, std::string_view request_id) {
+  const security::Sha256 digest = security::compute_sha256(
+      fmt::format("{}/{}", to_integer(context.state.get_restore().base_revision),
+                  qualify_name(context.tenant, request_id)));
   return security::format_hex(std::span{digest}.first(8));
 }
 

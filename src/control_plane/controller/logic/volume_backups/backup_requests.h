@@ -15,7 +15,9 @@ inline constexpr std::size_t kTenantJobCountMax = 2'000;
 
 inline constexpr char kCancellationError[] = "it was cancelled";
 
-std::string get_job_id(std::string_view tenant, std::string_view request_id);
+// The result changes with each restore of the control plane. A repeated request thus shares neither
+// objects nor reports with a job that the restore has dropped, and whose daemon may still run.
+std::string get_job_id(const Context& context, std::string_view request_id);
 
 // Throws Error unless the names are those of 1 to kGroupMemberCountMax different volumes.
 void check_backup_volumes(const Context& context, const std::vector<std::string>& volume_names);

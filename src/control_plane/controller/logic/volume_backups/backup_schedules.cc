@@ -48,7 +48,7 @@ Transaction plan_due_backup(const Context& context, BackupScheduleRecord record,
     transaction = plan_backup_creation(
         context, {.volume_names = schedule.volume_names, .request_id = request_id}, time_ms,
         schedule.name);
-    record.job_id = get_job_id(context.tenant, request_id);
+    record.job_id = get_job_id(context, request_id);
   } catch (const Error& error) {
     record_failure(record, error.what(), time_ms);
   }
@@ -89,7 +89,7 @@ Transaction plan_pruning(const Context& context, BackupScheduleRecord record,
     // A backup that is being restored stays until the next pruning.
     if (find_active_job(context.state, oldest.backup_id) != nullptr) continue;
     return make_backup_deletion(context.state, *backups.back(),
-                                get_job_id(context.tenant, "expired " + oldest.backup_id), time_ms);
+                                get_job_id(context, "expired " + oldest.backup_id), time_ms);
   }
   record.needs_pruning = false;
   return {make_write(context.state, std::move(record))};
