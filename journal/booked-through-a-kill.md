@@ -38,3 +38,9 @@ first round tell all clients. The rule needs 64 active connections and ends at 8
 [The switches](experiments/kill-variants.patch) have the other variants.
 
 A node that goes silent without refusing TCP still costs 1.5 times the allowance in this model, in which each survivor takes over half of the failed node's load instead of a third.
+
+## On real nodes
+
+With the change, four kills on a quiet Zen 3 guest had 0.45, 0.26, 0.45 and 0.36 budgets, and longest requests of 25, 22, 32 and 57 ms. So the capacity stays.
+That host was faster than the one of the four misses: with the node down, the busiest core was 76 to 79% busy instead of 92%. Three of the four first runs had passed without the change too.
+**So only the simulation isolates its gain.** Alternating runs on a slow host would settle it.

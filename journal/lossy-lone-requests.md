@@ -28,4 +28,4 @@ that lifts the queue above the real timeout. The chosen one has a price too: at 
 | Without early probes | **1.06** | **1.06** | **39** | **1.19** |
 | With them | 0.54 | 0.54 | **4.5** | 0.62 |
 
-The kill [misses without loss too](admission-by-back-end.md). A premium volume among 300 clients still misses its 1 ms at this loss rate, by the arithmetic above.
+Those kills precede [the fix of their own storm](booked-through-a-kill.md). A premium volume among 300 clients still misses its 1 ms at this loss rate, by the arithmetic above.

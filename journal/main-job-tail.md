@@ -47,7 +47,7 @@ gained 100 to 150 µs and added 80 to the median alone. They also let a program 
 
 **The second socket** shares the port through `SO_REUSEPORT`, and four classic BPF instructions choose it by one bit. Packets have one number space, so
 a packet must not overtake another of its connection: the client keeps the bit until the shard has received every packet with it. A core that mixes tiers on one
-connection thus gains less. AF_XDP has one ring, and gains only the longer steps.
+connection thus gains less. AF_XDP has one ring, and [got the same order later](lone-request-targets.md#the-main-job-on-af_xdp).
 
 ## What stands in the way
 - **750 µs on UDP.** Without aggressors the p99 is already 720 to 900 µs, nearly all of it one client core's time for 30 to 45 requests. Only a cheaper
