@@ -46,3 +46,4 @@ times as many runnable threads as CPUs. No request failed, and no block was wron
 
 The agent's figure is QEMU's delay of one second between two attempts to connect. A development cluster has no service
 manager that [keeps the socket open](agent-restart.md), as systemd does. With one, a restart was not measured across releases.
+Within one release, on the previous transport, it paused a write for [at most 205 ms](agent-restart.md).

@@ -73,6 +73,9 @@ A small volume does pay a little, for the messages and the pipeline's new classe
 The profiles are from an overloaded guest. Six times one core is 5.3 GB/s of writes on this CPU, so that target needs a cheaper byte: AF_XDP on the agent, or no second
 encryption of blocks that are already ciphertext. NVMe/TCP needs its queues' sockets on the helpers, with one more pair of mailboxes for commands and replies.
 
+**Depth 1** has a p50 of [33.0 µs on six cores and 32.6 on one](../docs/performance.md#one-large-volume), so helpers do not raise it. b1c60a04 had 27 µs on another guest. The two
+did not run alternately, so it is open whether the rest is the guest or the transport. The split itself added 1% of a lone request's instructions, as counted above.
+
 ## Mistakes
 
 - **The home had no stripes** once there were two helpers. With 1 MiB requests it was 6 to 15% busy. It now takes stripes by the measured utilizations.

@@ -71,7 +71,7 @@ if the rest is zero, which its checker now allows for.
 - **At 15,000 GiB and 92% full,** a restart took 4.3 s and the memory 1,018 MiB a TiB, so neither grew faster than the data. The backlogs shrink with the free space, so a lone write
   took 3.05 blocks and 7.4 µs, and batches reached 92,000 a second. Part of that is the generated backlogs shrinking to their target.
 - **Zeroing an empty TiB** with `qemu-img convert -n` still takes 12.7 s on a busy machine, and uses no space. Each of its requests
-  commits on every stripe. The holder would have to remember which ranges are empty. With `--target-is-zero` it takes 0.03 s.
+  commits on every stripe. The holder would have to remember which ranges are empty. With `--target-is-zero` it takes 0.03 s. [That diagnosis was wrong](zeroing.md).
 - **Deleting all snapshots** raised the p99 of lone reads from 376 to 496 µs. An earlier run on a machine with a load of 55 had 4.4 ms, which was not explained; huge-page faults may be the cause.
 
 ## What stands in the way now
@@ -87,6 +87,9 @@ Later runs at 8 TiB, after [zeroing](zeroing.md) was understood. A repair now pa
 | 1.31 reads with 2.5 GiB a TiB, not 1.05 | That cache holds 70% of the leaves. 95% need 3.2 GiB, or 9.7 bytes an entry where its information is 11 |
 | Merged changes list at 125,000 to 170,000 a second | Reading ahead counted cached leaves among its 16; it no longer does. At 1 TiB that gives 195,000. At 8 TiB a change takes 4.5 to 4.9 µs of CPU time, probably because each leaf scans the entries ahead of it again, and up to 0.81 device reads |
 | Memory with snapshots is 1,033 MiB a TiB | The cache now leaves room for the backlogs' real capacity and for the pages of inverted bits, which took 1 TiB from 1,114 to 1,034. Up to 2% of that is a new divisor, which includes the snapshots' own blocks. The rest was not traced |
+
+Other entries have the obstacles of [zeroing an empty TiB](zeroing.md) and of [large trims on a full store](bugs/full-store-refuses-large-trims.md), the
+[time to delete all snapshots](checkpoint-pacing.md), and [the main job's table](aged-cluster.md#where-the-time-goes-at-8-tib).
 
 **A failed attempt.** The two latencies above suggested a pool of their own for the interior pages, so that those stay in the TLB. A read took 3.6 µs twice with it, and 2.5 to 3.3 without,
 on a loaded machine. After a phase of writes, `find_entry` had the same share of the samples in both. It was removed.

@@ -92,7 +92,7 @@ neighbors was not measured.
 
 ## What stands in the way
 
-[A later entry](store-cache-misses.md) removes most of this.
+[A later entry](store-cache-misses.md) removes most of this, and has [the measurement behind each remaining miss](store-cache-misses.md#what-stands-in-the-way-now).
 
 - **A read's CPU time** is about 13 dependent cache misses: five in the backlog, and three for each cached page. Most also miss the TLB.
   With `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`, a read took 3.0 instead of 4.7 µs at 512 GiB, and a lone write 2.6 instead of 4.8. Slabs

@@ -81,7 +81,7 @@ witness that joins without a sync.
 A model that had not written the code ran `run_faults.py --copies 3`, which kills, pauses, cuts off, wipes and rolls back pairs of
 nodes, and directed overlaps with salvages, restores, drains and host crashes. They showed no wrong answer; a search for the literal 2
 found [two wrong guards](bugs/two-members-count-as-majority-of-five.md). A deliberate bug in the merge of four or more partial writes
-escaped 3 s of the default workload and was detected with `--hot-block-fraction 0.3`, so the promise check uses that.
+escaped 3 s of the default workload and was detected with `--hot-block-fraction 0.3`, so [the promise check](promise-check.md#both-back-ends-and-two-and-three-copies) uses that.
 
 ## Latency
 
@@ -115,8 +115,9 @@ generator's p99 lateness at most 113 µs.
 | Two nodes killed together, and started 2 s later | 11.3; 1.38 | 8.3; 8.3 |
 | The longest request beside the kills, ms | 93; 118 | 77; 73 |
 
-Ratios below 2 are the premium databases' bursts, which reach their budget with two copies too. The others are standard volumes' writes, with a p99 of 42 to 56 ms.
+Ratios below 2 are the premium databases' bursts, which [wait for their client core](main-job-tail.md#the-table) and reach their budget with two copies too. The others are standard volumes' writes, with a p99 of 42 to 56 ms.
 That resembles [the 40 ms that a bulk write waits for a killed node](flow-control.md#what-remains), but was not traced.
+[A later run](../docs/performance.md#two-failures) on seven nodes also missed the budgets. No trace of a run with three copies exists.
 
 ## Caps and reservations
 
