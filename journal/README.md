@@ -8,6 +8,7 @@ of its time; the [manual](../README.md#documentation) describes the present.
 
 - [Where the time goes](where-the-time-goes.md)
 - [Lone requests: every target, and where the time goes now](lone-request-targets.md)
+- [Results after the change to one transport](results-one-transport.md)
 - [Results after the request path's redesign](results-request-path.md)
 - [The cost of the correctness fixes](cost-of-correctness-fixes.md)
 - [Full results of release 0.1.0](results-0.1.0.md)

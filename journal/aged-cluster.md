@@ -68,34 +68,44 @@ machine that lost 0.2 s to its host. No block was wrong, of 5 million.
 | Worst p99 ÷ budget | Reserved IOPS | Map misses for each read | All up, 70% reads | A node is killed | It stays down | 30% reads |
 |---|---|---|---|---|---|---|
 | `nvme` | 62,144 | 0.70 to 0.72 | 0.31 | 0.37 | 0.37 | 0.40 |
+| `nvme` at the present capacity; phases of 5 s | 79,744 | 0.71 to 0.74 | 0.36 | 0.46 | 0.57 | 0.49 |
 | `flash` | 16,896 | 0.74 to 0.75 | 0.31 | 0.37 | 0.58 | **2.54** |
 | `flash` with paced checkpoints; phases of 6 s, and 5 s lost to the host | 16,128 | 0.78 | 0.31 | 0.36 | 0.37 | 0.83 |
 
-The miss led to [paced checkpoints](checkpoint-pacing.md). Admission has since raised a core's capacity, so `nvme` sells a fifth more; that was not run at this size.
+The miss led to [paced checkpoints](checkpoint-pacing.md).
 Admission also sold 5% less of `flash` in its second run, so not all of that gain need be the pacing's.
 
 ## Where the time goes at 8 TiB
 
-[aged_breakdown.py](experiments/aged_breakdown.py) ran `bench/main-job --data-gib 16384` once, with phases of 6 s, on a 32-vCPU Zen 3 guest: 8,400 GiB on each of four shards. No block was wrong, of 14 million.
-**The host withheld 286 CPU seconds during its 255 s,** so the tails are upper bounds.
+[aged_breakdown.py](experiments/aged_breakdown.py) ran `bench/main-job --data-gib 16384` at 3dfc4e2c, on a 32-vCPU Zen 3 guest: 8,407 GiB on each of four shards. The run took 184 s, of which the host
+withheld 0.1 CPU seconds in these phases. No block was wrong, of 32 million.
 
 | | Alone, 70% reads | Alone, 30% | Contended, 70% | Contended, 30% |
 |---|---|---|---|---|
-| Map misses for each read | 0.63 | 0.60 | 0.82 | 0.80 |
-| Thousand requests a second; MiB/s | 18; 186 | 18; 185 | 139; 1,110 | 128; 992 |
-| Worst p99 ÷ budget, always a premium pool | **18** | **7.6** | **3.0** | **2.9** |
-| Premium reads, µs: median; p99; longest | 766; 6,849; 72,134 | 848; 5,014; 19,165 | 889; 2,441; 11,547 | 930; 2,146; 11,005 |
-| The generator's own lateness, p99 in µs | 2,671 | 856 | 171 | 202 |
-| One premium volume's mean µs in one second: client queue; network; shard queue; media | 61; 306; 3; 237 | 128; 460; 11; 227 | 58; 358; 44; 303 | 119; 365; 13; 264 |
-| The busiest shard's utilization | 0.34 | 0.51 | 0.98 | 0.99 |
-| A shard's samples, %: kernel; libraries; store; the rest of Keel; the aged device | | | 44; 14; 16; 16; 10 | 43; 17; 18; 15; 8 |
+| Map misses for each read | 0.60 | 0.57 | 0.71 | 0.70 |
+| Thousand requests a second; MiB/s | 19; 185 | 18; 183 | 222; 1,586 | 187; 1,297 |
+| Worst p99 ÷ budget, always a premium pool | 0.90 | 0.96 | **1.12** | **1.12** |
+| Premium reads, µs: median; p99; longest | 569; 881; 2,267 | 578; 946; 1,729 | 651; 1,090; 1,676 | 668; 1,122; 1,635 |
+| The generator's own lateness, p99 in µs | 68 | 73 | 64 | 79 |
+| One premium volume's mean µs in one second: client queue; network; shard queue; media | 37; 194; 2; 187 | 82; 196; 1; 119 | 39; 227; 25; 217 | 73; 251; 9; 173 |
+| The busiest shard's utilization | 0.25 | 0.20 | 0.96 | 0.92 |
+| A shard's samples in the first run below, %: kernel; libraries; store; the rest of Keel; the aged device | | | 44; 14; 16; 16; 10 | 43; 17; 18; 15; 8 |
 | Days for a scrub pass at the slowest shard's rate; the interval is 7 | 5.7 | 5.7 | 5.7 | 5.7 |
 
-**The limit.** A read that misses needs 160 µs of media, and the volume saw 230 to 300, with requests of up to four blocks that arrive in bursts. For the throughput, four cores with bare UDP packets
-serve 310,000 lone requests a second, and Keel served 0.41 to 0.45 of that, beside its imports. By arithmetic, that load occupies about a third of the devices' channels.
+**The limit.** A read that misses needs 160 µs of media, and the volume saw 120 to 220, with requests of up to four blocks that arrive in bursts. For the throughput, four cores with bare UDP packets
+serve 310,000 lone requests a second, and Keel served 0.60 to 0.72 of that, beside its imports. With 5 GiB, on another such guest, it served 328,000 at a worst p99 of 0.92 budgets.
 
-**The shards were busy, not waiting:** their queues held a premium request for at most 44 µs. A request took about 29 µs of a core, of which the store had 5 and the benchmark's own device 2.5 to 3. The wrong
-split of the data had given 244,000 and 154,000 requests a second, on another host.
+**The shards were busy, not waiting:** their queues held a premium request for 25 µs on average. A request took 17 to 20 µs of a core, of which the store had about 3 and the benchmark's own device 1.7.
 
-**The last ones.** Without aggressors, the generator itself was milliseconds late, so those tails are the host's. Beside them it was not, but a shard or a client that loses its CPU would look the same. Whether
-the 3.0 is Keel's or the host's is open, and needs one run on a quiet host: allow it 260 s. Two earlier attempts ended at their timeouts of 190 and 235 s, without a report.
+**The last ones** are the premium bursts, which [one client core needs 0.6 to 1.1 ms for](main-job-tail.md) at any size. The 200 µs above the small run are probably what map misses add to a
+burst's last request. No premium read took over 2.3 ms.
+
+**Two runs before it lost CPU time to their hosts:**
+
+| CPU seconds that the host withheld | Worst p99 ÷ budget: alone; contended | Thousand requests a second, contended |
+|---|---|---|
+| 286 | 18; 3.0 | 139; 128 |
+| 43, at afabd20a | 2.9; 1.43 | 167; 108 |
+| 1 | 0.96; 1.12 | 222; 187 |
+
+The code also changed between them, so not all of the gain need be the host's.

@@ -1,6 +1,6 @@
 # A node's restart under 2,000 clients breaks the budgets
 
-Measured by the models that wrote the benchmarks. Two causes are fixed. The delay of clients with few requests is **open**.
+Measured by the models that wrote the benchmarks. Two causes are fixed. The delay of clients with few requests is **open**, and so is [a stall after the restart](#a-stall-of-half-a-second-after-the-restart).
 
 In three runs of `bench/overload --case storm --read-percent 30` on steady CPUs, the worst 1 s p99 of the clients was 28 to
 45 ms against a budget of 5 ms, and that of premium neighbors 5 to 21 ms against 1 ms. On a loaded host, one neighbor
@@ -70,3 +70,21 @@ The clients' write p99 in ms, on a quiet machine. The premium neighbors' figures
 
 The 22.5 ms are the two allowances and the stall timeout. Counting the allowance once would halve that. It was not tried, because only many quiet
 runs could show that the storms of pings do not return.
+
+## A stall of half a second after the restart
+
+**Open.** These are the first runs on the datagram transport and at the default capacity, with 30% reads. The node is killed at 2 s and restarted at 4 s. No block was wrong, and no request failed.
+
+| Machine | Commit | Clients | The premium neighbors' longest request, ms | Healthy after, s |
+|---|---|---|---|---|
+| Quiet Zen 3, no steal time | dd2f7556 | 1,786 | **592**, at 5.6 s | 8.3 |
+| The same | 3dfc4e2c | 2,000; without backoff | **481; 677** | 4.7; 4.7 |
+| Busy Zen 5 | Between those | 2,000 with `capacity_iops_min = 160000`; 1,780 | 20; 19, at the kill | 2.8; 3.5 |
+
+Only the first run's details were kept. Its worst window began at 4.7 s, and the aggressors and small clients also had requests of 0.7 s then. The premium volumes had no failovers besides
+those of the kill, so every shard kept answering probes. A request's mean time in a shard's queue was 1,435 µs, against 204 and 243 on Zen 5, and the media's time barely differed.
+
+So the suspect is the restarted shard: it serves the first volumes that rejoin while it still has the handshakes and syncs of 2,000 clients, which a slower core may not sustain. That is a guess. One
+neighbor had also waited 0.58 s on TCP, on a loaded host. Next, record that shard's queue time and profile from 4 to 6 s on a slow core.
+
+In the second Zen 5 run, the small clients had a p99 of 1.6 s from 11 s on, while the generator was 11 ms late and other work may have shared its CPUs.
