@@ -36,3 +36,6 @@ A store that shares more stripes with the partner than the mean counts as fuller
 | **1.5 further replicas (chosen)**, or 2 | 5 to 9, and the stores' replicas stay within one of the mean |
 
 Ranking the shared stripes before the utilization, as in a large cluster, was not built. All pairs of a small cluster share stripes, so that would ignore the stores' sizes.
+
+One later quiet run of `bench/failover`, at 3dfc4e2c, had a longest request of 14 ms at the kill, **140 ms** at the pause and **175 ms** at the partition, and 31 to 40 ms at the rejoins. It includes
+the other changes since, so it does not give this one's gain by itself.
