@@ -1,5 +1,7 @@
 # The main job on 400 machines with one transport
 
+[The second full run](#the-second-full-run) has the table of the final design: 5.98 of 6 million IOPS. The sections before it lead there.
+
 ## The question
 
 On 400 machines, [b1c60a04](where-the-time-goes.md#the-main-job-at-full-size) completed 3.9 of 6 million IOPS, lost 19 parts, refused requests
@@ -21,7 +23,7 @@ a rehearsal on 24 machines, each with a node and five clients, already has the f
 
 The injected delay was meant to resemble the large cluster. It hid the largest loss, as shown below.
 
-## The full run
+## The first full run
 
 37967c72 on 400 machines with 4 vCPUs, each with one node and five clients, and three control machines with 8; 20 racks; 30,063 volumes. It is
 one run of [the guide's commands](../docs/guide/fleet-benchmark.md), with the scenario and settings of the previous one. Shards were not pinned,
@@ -139,7 +141,7 @@ change to the detection. The gains of the two changes were not separated, but on
 | New, with the short paths' rule on all paths | 98%, 96%, 97% | 5,738, 5,671, 8,657 | 8, 6, 3 | 1.9, 1.7, 1.8 |
 
 The second pair had saturated machines, and gained nothing but fewer refusals; its p99 is worse. That rule also shared less at lower loads, so
-long paths keep theirs. **The fix has not run on 400 machines.**
+long paths keep theirs.
 
 ## Epoch checks on a network with jitter
 
@@ -153,7 +155,7 @@ without any check, and do the probes cost latency? For 400: does the result hold
 quorum: to the very replica that the read had avoided. Every read thus waited for the slower replica, like a write.
 
 [One build](experiments/epoch-check-targets.patch) had all variants, on 32 machines without an injected delay. In a first run they alternated in phases of 3 s, and
-one variant's p50 varied by 20% with the stolen time, which hid all but the largest effects. In the second, the five clients of each machine ran five variants
+one variant's p50 varied by 20% with the stolen time, which hid all but the largest effects. The results of 13 machines were also lost, because I collected them too early. In the second, the five clients of each machine ran five variants
 *at the same time*, in rotation, which resolves 1%. Two of its machines had 2 vCPUs, like the fleet's starved ones. Each cell is the geometric mean of the
 volumes' quantiles, weighted by requests, relative to the chosen variant in the same phases. No block was wrong.
 
@@ -192,7 +194,7 @@ three of them with 2 vCPUs, and whole clusters alternated three times.
 | Sharing delay | At 15,000 IOPS a node: the starved machines completed | Datagrams a request | The median machine's p50, ms | At 7,500: the last machine's p99, ms |
 |---|---|---|---|---|
 | As before | 83%, 73%, 61% | 1.89 | 16.3 | 692 |
-| Up to 48 ms in place of 16 | 71%, 67%, and below 67% | 1.90 | 15.9 | 240 |
+| Up to 48 ms in place of 16 | 68%, 71%, 67% | 1.90 | 15.9 | 240 |
 | And the time in the client's own socket counts | 71%, 78%, 74% | 1.87 | 16.2 | 152 |
 | **The typical round trip above 5 ms, up to 48 ms** | 82%, 86%, 88% | 1.71 | 16.1 | 133 |
 | Twice that, up to 64 ms | 87%, 83%, 83% | 1.58 | 16.1 | 177 |
@@ -201,3 +203,83 @@ After a stall of a second, its delayed replies had raised the typical round trip
 On local networks that rule moved `ReadsKeepTheirBudgetWhileANodeRejoinsOverASlowLink` to 5.01 ms, for a budget of 5, and they do not need it, so it is off there.
 **That test passes by chance:** at eight link rates within 1% of its own, the p99 was 3.9 to 6.0 ms without the new choice of members, and 4.0 to 5.0 with it.
 Over all 30 volumes it was 4.3 to 6.1 ms, so the cause is not its small sample.
+
+The last rehearsal had those machines too, and alternated three times between the code before these two sections and all later changes.
+
+| | At 3,750: the median machine's p50, ms | Stolen % of a CPU | p99, ms | At 15,000: completed | Datagrams a request | `busy` in 1,000 |
+|---|---|---|---|---|---|---|
+| Old | 2.0, 2.3, 3.2 | 26, 25, 55 | 65, 31, 154 | 98%, 95%, 94% | 3.2, 3.1, 2.9 | 2.4, 2.0, 6.5 |
+| New | 2.2, 2.8, 2.9 | 35, 43, 49 | 28, 25, 35 | 99%, 98%, 100% | 2.8, 2.7, 2.6 | 2.9, 8.5, 3.5 |
+
+The p50 followed the stolen time there, and showed no gain. Nor did `busy`.
+
+## The second full run
+
+3dfc4e2c, with the first run's scenario, load and number of machines, but on other guests. It is one run. **The limit** is again the same requests as bare UDP,
+up to 100 s later. Those were slower this time, so the machines did not favor Keel. Figures in parentheses are those of the first run.
+
+| Offered, million IOPS | 1.50 | 2.99 | 4.39 | 5.98 |
+|---|---|---|---|---|
+| Completed by Keel | 1.50 (1.50) | 2.99 (2.98) | 4.39 (4.32) | **5.98** (5.58) |
+| By bare packets | 1.50 (1.50) | 2.99 (3.00) | 4.31 (4.39) | 5.03 (5.82) |
+| By bare packets with epoch checks | 1.50 | 2.92 | 3.40 | 2.71 |
+| Keel's p50, ms | 5.7 (4.8) | 14 (14) | 18 (24) | 22 (41) |
+| Keel's p99 | 76 (230) | 116 (1,619) | 123 (3,909) | 371 (5,335) |
+| The median machine's p50: Keel; bare; with checks | 5.1; 3.0; 5.7 | 13; 8.0; 32 | 18; 24; 378 | 22; 93; 2,338 |
+| A volume's p99: 50%; 90%; last | 33; 83; 1,116 | 44; 106; 6,140 | 53; 111; 4,731 | 71; 152; 5,402 |
+| A machine's p99: 50%; 90%; last | 41; 78; 944 | 57; 135; 6,073 | 63; 112; 4,530 | 87; 196; 5,268 |
+| Its bare p99 | 58; 1,758; 5,708 | 346; 844; 3,015 | 1,935; 3,460; 5,913 | 4,083; 4,676; 6,972 |
+| Mean ms in the library: client queue; network; failover; shard queue; media | 0.7; 9.5; 0; 0.04; 0.24 | 1.6; 16; 0.02; 0.19; 0.26 | 2.6; 20; 0.04; 0.33; 0.27 | 4.8; 24; 0.02; 0.60; 0.26 |
+| A machine's mean in the network: 50%; 90%; last | 6.9; 16; 85 | 14; 21; 147 | 18; 26; 106 | 22; 31; 109 |
+| Its connections' mean base round trip: 50%; 90%; last | 1.7; 2.7; 11 | 1.2; 1.4; 3.3 | 1.2; 1.4; 3.3 | 1.2; 1.4; 3.3 |
+| Their typical round trip | 6.5; 12; 57 | 10; 14; 124 | 12; 17; 92 | 14; 19; 89 |
+| Connections on a long path | 94% | 88% | 95% | 97% |
+| % of one CPU: node; clients; tunnel; stolen; idle | 28; 34; 54; 52; 162 | 30; 45; 61; 37; 147 | 34; 53; 63; 32; 138 | 38; 59; 65; 31; 129 |
+| The kernel's workers and the guest's own agent | 86 | 90 | 89 | 86 |
+| Datagrams a request; bare packets have 2.6 | 3.6 (3.8) | 2.6 (3.35) | 1.8 (2.9) | 1.3 (2.55) |
+| In 1,000 requests: `busy`; probes; hedges | 0; 14; 0.09 | 0.03; 5; 0.07 | 0.05; 9; 0.12 | 0.59; 9; 0.14 |
+| Failovers; bypasses | 9; 768 | 0; 341 | 5; 1,029 | 1; 455 |
+
+None of 235 million blocks was wrong, and no request failed. **Machines mostly waited for the network,** whose time includes the sharing delay.
+Keel exceeds the bare packets at the peak because it sends half as many. This run cannot separate the gains of its changes; the rehearsals above do.
+
+| Other phases at 1.5 million | p50; p99, ms | `busy` in 1,000 | Failovers; bypasses | Nodes that received a sync | |
+|---|---|---|---|---|---|
+| With aggressors | 5.8; 78 | 0 | 0; 194 | 0 | They reached 1.02 of their caps, and the worst pool's p99 rose by 27% |
+| A node is down for 4 s | 5.5; 74 | 0 | 1,582; 1,288 | 1 | Clean 4 s after its start |
+| The leader is killed | 5.5; 67 | 0 | 0; 333 | 0 | A new one within 3 s |
+| A rack pauses for 8 s | 5.7; 72 | 2 requests | 31,965; 21,548 | 19 within the phase | 47,882 stripes degraded |
+| After the faults | 5.1; 63 | 4 requests | 0; 436 | 0 | |
+| After the peak | 4.9; 59 | 0 | 0; 888 | 0 | |
+
+| Target | First run | Now | |
+|---|---|---|---|
+| Of 6 million, at least the bare probe's | 0.96 of it | 1.19, and 99.9% of the offer | Met |
+| At 1.5 million, p50 ÷ the probe's: 1.3 | 1.8, 1.9, 1.8 | 1.71, 1.60, 1.55 | **Missed** |
+| The last machine's p99 ÷ the probe's: 2 | 46, 20, 4.8 | 0.17, 0.50, 0.14 | Met, but see below |
+| No part gives up | 0 | 0, and none was late | Met |
+| `busy` at 1.5 million below 1 in 1,000 | Up to 1.1 | 6 requests in seven phases | Met |
+| Under 100 failovers in a phase without a node's fault | Up to 5,683 | At most 9 | Met |
+| Clean 15 s after a rack's pause | 18 s | 7 s | Met |
+
+**Why the last ones were last.** One machine was last in all ten phases, and for bare packets at 1.5 million too. It had lost about 2.5 of its 4 vCPUs to the host. Its p99 was 0.8 to 2.8 s
+in the three phases that the target counts, and its bare one 5.7 s. So a slower probe has met much of that target: against the first run's 0.3 s, the ratios
+would be 2.7 to 9.3. The second-to-last machine had 0.15 to 0.27 s. In the seven phases at 1.5 million, a volume had a p99 above 1 s 48 times, always on a machine that had lost 1.5 vCPUs or more.
+
+| Stolen vCPUs | Machines at 1.5 million | Their median p99, ms | Machines at 6 million | Their median p99 | Above 1 s | Completed |
+|---|---|---|---|---|---|---|
+| Under 1 | 334 | 38 | 372 | 83 | 0 | 100% |
+| 1 to 2 | 54 | 68 | 24 | 184 | 3 | 99.5% |
+| Over 2 | 12 | 140 | 4 | 1,038 | 2 | 91% |
+
+Those four machines account for 5,500 of the missing 6,300 IOPS. At 1.5 million, no node received a sync in a phase without a node's fault.
+
+## What stands in the way
+
+1. **The p50 at low rates.** Bare packets with checks take 1.9 times as long as those without, and Keel now takes 0.82 to 0.90 of that. Its connections'
+   typical round trip alone is 1.6 to 2.2 times the bare p50. Without any check, which is unsafe, a client's p50 fell by only 9% more, and that of a whole cluster by about 25% in the noisy first comparison.
+   The rest is the media's 0.24 ms, and probably Keel's CPU time: 62% of a CPU against the probe's 26%.
+   Reads of two packets need a takeover that fences every replica, and that blocks when a host and a replica vanish together.
+2. **A client on a machine that has lost 60% of its CPUs** still falls seconds behind, as bare packets do there.
+3. **The queue in the client,** 4.8 ms at the peak in place of 11. Overlapping requests, credit and the congestion window are still not told apart.
+4. **`busy` at the peak,** 0.59 in 1,000, on 121 of 600 premium volumes and 15 others. Nine tenths of it were on ordinary machines. Its cause was not traced.
