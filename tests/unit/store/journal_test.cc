@@ -390,8 +390,8 @@ TEST_P(CorruptJournalTest, VerificationReplacesIt) {
 
 INSTANTIATE_TEST_SUITE_P(StoreJournalTest, CorruptJournalTest, testing::Bool());
 
-// Rewrites the checkpoint of an idle store of one region in format 2.
-void convert_to_format_2(simulation::DiskImage& image) {
+// Rewrites the checkpoint of an idle store of one region in format `version`, which is 1 or 2.
+void convert_to_released_format(simulation::DiskImage& image, std::uint32_t version) {
   StoredRoot root = simulation::read_stored_root(image);
   std::vector<LegacySharePage> share_pages(kRegionBlockCount / LegacySharePage{}.size());
   for (const StoredPlanePage& page : std::span{root.plane_pages}.subspan(1)) {
@@ -411,21 +411,25 @@ void convert_to_format_2(simulation::DiskImage& image) {
   root.header.plane_page_count = 1;
   root.header.legacy_share_page_count = share_pages.size();
 
+  std::vector<std::byte> payload;
+  append_bytes(payload, get_object_bytes(root.header));
+  append_bytes(payload, std::as_bytes(std::span{pointers}));
+  if (version == 2) append_bytes(payload, get_object_bytes(ScrubPosition{}));
   Block block{};
-  const Bytes pointer_bytes = std::as_bytes(std::span{pointers});
-  store_value(block, 0, ChainHeader{.payload_bytes = sizeof(RootHeader) + pointer_bytes.size()});
-  store_value(block, sizeof(ChainHeader), root.header);
-  std::memcpy(&block[sizeof(ChainHeader) + sizeof(RootHeader)], pointer_bytes.data(),
-              pointer_bytes.size());
+  store_value(block, 0, ChainHeader{.payload_bytes = payload.size()});
+  std::memcpy(&block[sizeof(ChainHeader)], payload.data(), payload.size());
   root.superblock.root = write_page(block);
-  root.superblock.version = 2;
+  root.superblock.version = version;
   block = {};
   store_value(block, 0, root.superblock);
   for (const Address copy : {0, 1}) rewrite_block(image, copy, block);
 }
 
+// The parameter is the format version.
+class FormatMigrationTest : public testing::TestWithParam<std::uint32_t> {};
+
 // tests/cluster/test_released_state.py opens stores that the releases wrote.
-TEST(StoreJournalTest, CrashDuringTheMigrationFromFormat2LosesNothing) {
+TEST_P(FormatMigrationTest, CrashDuringTheMigrationLosesNothing) {
   JournalScenario scenario{1, 20};
   scenario.write_random_blocks(1, 100);
   const Sequence origin = scenario.add_snapshot(1);
@@ -435,12 +439,13 @@ TEST(StoreJournalTest, CrashDuringTheMigrationFromFormat2LosesNothing) {
   }
   StoreDriver& driver = scenario.driver;
   driver.run_until_idle();
-  convert_to_format_2(driver.get_image());
+  convert_to_released_format(driver.get_image(), GetParam());
   const simulation::DiskImage image = driver.get_image();
   const auto layers = scenario.layers;
 
-  std::uint32_t version = 2;
-  for (unsigned step_count = 0; version == 2 && step_count < 1000 && !HasFailure(); ++step_count) {
+  std::uint32_t version = GetParam();
+  for (unsigned step_count = 0; version < kFormatVersion && step_count < 1000 && !HasFailure();
+       ++step_count) {
     SCOPED_TRACE("step_count=" + std::to_string(step_count));
     driver.get_image() = image;
     scenario.layers = layers;
@@ -460,6 +465,8 @@ TEST(StoreJournalTest, CrashDuringTheMigrationFromFormat2LosesNothing) {
   }
   EXPECT_EQ(version, kFormatVersion);
 }
+
+INSTANTIATE_TEST_SUITE_P(StoreJournalTest, FormatMigrationTest, testing::Values(1, 2));
 
 }  // namespace
 }  // namespace keel::store
