@@ -45,5 +45,14 @@ times as many runnable threads as CPUs. No request failed, and no block was wron
 | The agent, 4 times | 1,003 to 1,017 | 500 |
 
 The agent's figure is QEMU's delay of one second between two attempts to connect. A development cluster has no service
-manager that [keeps the socket open](agent-restart.md), as systemd does. With one, a restart was not measured across releases.
-Within one release, on the previous transport, it paused a write for [at most 205 ms](agent-restart.md).
+manager that [keeps the socket open](agent-restart.md), as systemd does.
+
+With the descriptor store of `bench/service_manager.py`, which stands in for systemd's, the target is met. The agent got SIGTERM and started at once from
+the other release, in both directions, in a cluster at level 1. The machine was busy, with a load of about 75 on 32 CPUs. No request failed, and no block was wrong.
+
+| Client | Restarts | Longest request, ms | Target |
+|---|---|---|---|
+| QEMU's NBD client at depth 1, in `test_agent_upgrades_and_returns_with_the_descriptor_store` | 20 | 179 to 291 | 500 |
+| `keel bench --interface vhost` at depth 8, whose connection survives. A temporary variant of that test, with the longer of two restarts | 10 | 257 to 330 | 500 |
+
+systemd itself was not measured across releases.

@@ -2,13 +2,19 @@
 
 import logging
 import os
+import signal
 import struct
+import sys
+from pathlib import Path
 
 import pytest
 
 from checked_disk import BLOCK_BYTES
 from harness import KEEL_BINARY, run_command, wait_until
 from rolling_restart import QemuLoad, restart_processes, stop_process
+
+sys.path.append(str(Path(__file__).parents[3] / "bench"))
+from service_manager import run_service  # noqa: E402
 
 NEXT_BINARY = os.environ["KEEL_NEXT_BINARY"]
 # The value of the patch's field in a record and in a superblock, and its log line for the wire.
@@ -102,6 +108,29 @@ def test_cluster_upgrades_and_returns_until_the_level_is_raised(cluster, load):
     load.wait_for_progress()
     logging.warning("level 2: the longest request took %.0f ms", 1000 * load.longest_seconds)
     restart_daemons(cluster, load, RACKS[:1], NEXT_BINARY)
+
+
+def test_agent_upgrades_and_returns_with_the_descriptor_store(cluster, exit_stack, start_process):
+    cluster.create_volume("data", "8MiB", stripes=4)
+    cluster.run_dev("kill", "agent")
+    arguments = ["agent", "run", "--config", cluster.get_config_path("agent")]
+    agent = exit_stack.enter_context(
+        run_service([KEEL_BINARY, *arguments], cluster.directory / "agent/log"))
+
+    with QemuLoad(start_process, cluster.attach_volume("data")).run_in_background() as load:
+        load.wait_for_progress()
+        for keel_binary in NEXT_BINARY, KEEL_BINARY:
+            version = get_version(keel_binary)
+            load.longest_seconds = 0
+            agent.command = [keel_binary, *arguments]
+            agent.stop_process(signal.SIGTERM)
+            assert agent.descriptors
+            agent.start_process()
+            load.wait_for_progress()
+            logging.warning("agent to %s: the longest request took %.0f ms", version,
+                            1000 * load.longest_seconds)
+            wait_until(lambda: count_daemons(cluster).get(version, (0, 0, 0))[2] == 1,
+                       f"the holder has version {version}")
 
 
 def test_earlier_release_is_refused_after_the_upgrade(cluster, load, start_process):
