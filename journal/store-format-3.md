@@ -113,4 +113,6 @@ neighbors was not measured.
 - The 14 mutations of `store_journals.toml` are detected, five of them by random seeds, within the first ten.
 - By gcov, which does not count the bodies of coroutines, 400 seeds run all lines of the new files but the migration, the errors, a
   saturated count, long groups, and the trims of a waiting fork. The unit tests add all but the errors and one branch.
+- `FormatMigrationTest` crashes the migration from formats 1 and 2 after each step. Its stores are converted from format 3, and both cases fail if the migration does not save the share counts.
+  `test_released_state.py` opens the releases' own stores, without a crash.
 - The fuzzer has a second sample with both journals and a deleted base, and ran 18,000 inputs.

@@ -30,3 +30,23 @@ cached slice of its table at a time. `--target-is-zero` takes 0.03 s, and `keel 
 
 The cluster's `used_bytes` stayed at 16 KiB through three such conversions, `trim(100 MiB at 1,025 MiB)`, and 3,000 random trims of 512 bytes to 100 MiB. `qemu-img compare` of
 versions 7.2 and 9.2 found a sparse image identical after its conversion with extended headers.
+
+## `fstrim`
+
+`fstrim` of a new ext4 on 1 TiB once added 120 MiB. It now adds **at most 0.9 MiB** to the cluster's `used_bytes`, but **stores in files still grow**.
+These runs had four nodes on files and 16 stripes, on a busy machine with a load of about 75 on 32 CPUs. The file system was on a loop device over `nbdfuse`, made with
+`-E assume_storage_prezeroed=1`. Each `fstrim` sent 8,184 discards for 1,007 GiB in 16 to 23 s, and the figures were read 8 s later.
+
+| Step | `used_bytes`, MiB | The four files, MiB |
+|---|---|---|
+| `mkfs.ext4` without discards, two runs | 52.4; 52.7 | 192; 180 |
+| The first `fstrim` | 53.1; 52.7 | 396; 396 |
+| The second; the fifth, in the second run | 53.6, 53.6; 54.2 | 400, 400; 400 |
+| `mkfs.ext4` with discards; the first and the second `fstrim` | 52.8; 53.7; 54.6 | 312; 368; 368 |
+| No file system, 8,184 trims of 126 MiB from `qemu-io`, three runs of which one on `ram`: before; the peak; afterwards | 0.02; 124 to 129; 0.02 | 112; 336 afterwards |
+
+Until its checkpoint, a trim reserves the map pages that it might need. That is the peak, and the file grows ahead of it and does not shrink. As many 4 KiB overwrites of one block grew the files by 16 MiB.
+The space is free for later writes, and block devices do not grow.
+
+A fourth run with `qemu-io` had at least 19 failovers on the busy disk, and 18 MiB in use 6 s after its end. The runs with ext4 had failovers too. A trim that arrives in a resync keeps its pages,
+which probably explains both remainders; the runs that returned to 16 KiB had no failover.

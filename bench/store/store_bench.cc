@@ -71,6 +71,7 @@ class Benchmark {
       if (part == "sequential") measure_sequential_writes();
       if (part == "booked") measure_booked_load();
       if (part == "snapshots") measure_snapshots();
+      if (part == "deletion") measure_deletion();
     }
   }
 
@@ -224,11 +225,48 @@ class Benchmark {
     print_booked_p99("  If a quarter of those go to witnesses", 0.25, 30s);
   }
 
-  void measure_snapshots() {
+  void create_snapshots() {
+    ++snapshot_count_;
     for (std::uint64_t index = 0; index < arguments_.member_count; ++index) {
       runner_.get_member(index).advance_to_snapshot(
-          make_snapshot_marker(SnapshotId{1}, runner_.take_sequence(index)));
+          make_snapshot_marker(SnapshotId{snapshot_count_}, runner_.take_sequence(index)));
     }
+  }
+
+  void delete_snapshots() {
+    for (std::uint64_t index = 0; index < arguments_.member_count; ++index)
+      runner_.get_member(index).set_retention({.last_snapshot_id = SnapshotId{snapshot_count_}});
+  }
+
+  // The first round has the backlogs of the aged store, and leaves none for the others.
+  void measure_deletion() {
+    for (const std::string_view state : {"full backlogs", "only these updates", "no backlogs"}) {
+      create_snapshots();
+      runner_.run_load({.is_write = true,
+                        .batch_size = 32,
+                        .depth = 128,
+                        .request_count = arguments_.request_count});
+      if (state == "no backlogs") runner_.run_until_idle();
+      const std::uint64_t free_count = runner_.get_store().get_usage().free_block_count;
+      const Measurement result = runner_.measure([&] {
+        delete_snapshots();
+        runner_.run_until_idle();
+        return runner_.get_store().get_usage().free_block_count - free_count;
+      });
+      print_figure(fmt::format("Blocks freed by deleting all snapshots, {}", state),
+                   static_cast<double>(result.request_count));
+      print_figure("  Device reads", static_cast<double>(result.counters.read_request_count));
+      print_figure("  Device blocks written",
+                   static_cast<double>(result.counters.written_block_count));
+      print_figure("  Busy, s", to_seconds(result.elapsed_time));
+      print_figure("  With the pauses between checkpoints, s",
+                   to_seconds(result.elapsed_time + result.timer_time));
+      print_figure("  CPU time, s", to_seconds(result.cpu_time));
+    }
+  }
+
+  void measure_snapshots() {
+    create_snapshots();
     const Measurement first = write_batches(100'000);
     print_figure("The first 100,000 writes after the snapshots, s", to_seconds(first.elapsed_time));
     print_figure("Device blocks for a lone write, just after the snapshots",
@@ -240,8 +278,7 @@ class Benchmark {
     print_figure("  Its CPU time, us", get_cpu_microseconds(lone));
     measure_restart(", with snapshots");
     print_booked_p99("p99 of reads beside lone writes, with snapshots, us", 0, 10s);
-    for (std::uint64_t index = 0; index < arguments_.member_count; ++index)
-      runner_.get_member(index).set_retention({.last_snapshot_id = SnapshotId{1}});
+    delete_snapshots();
     print_booked_p99("  While all snapshots are deleted", 0, 10s);
     const Measurement result = runner_.measure([&] {
       const std::uint64_t free_count = runner_.get_store().get_usage().free_block_count;
@@ -257,6 +294,7 @@ class Benchmark {
   std::uint64_t leaf_count_;
   std::uint64_t device_block_count_;
   StoreRunner runner_;
+  std::uint32_t snapshot_count_ = 0;
 };
 
 int run_benchmark(int argument_count, char** argument_values) {
@@ -272,7 +310,9 @@ int run_benchmark(int argument_count, char** argument_values) {
   application.add_option("--warm-up", arguments.warm_up_writes_per_leaf,
                          "Uniform writes for each MiB of data that precede all measurements");
   application.add_option("--requests", arguments.request_count, "Of one measurement");
-  application.add_option("--parts", arguments.parts)->check(CLI::IsMember(arguments.parts));
+  std::vector<std::string> part_names = arguments.parts;
+  part_names.emplace_back("deletion");  // It needs the backlogs that "list" merges.
+  application.add_option("--parts", arguments.parts)->check(CLI::IsMember(part_names));
   CLI11_PARSE(application, argument_count, argument_values);
   // Freed memory stays in the process, so the restart does not include page faults.
   mallopt(M_TRIM_THRESHOLD, -1);

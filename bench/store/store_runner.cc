@@ -91,7 +91,7 @@ Measurement StoreRunner::measure(const std::function<std::uint64_t()>& action) {
   step_time_ = std::chrono::steady_clock::now();
   const TimePoint start_time = now_;
   const std::uint64_t request_count = action();
-  return {image_.counters, request_count, now_ - start_time - timer_time_, cpu_time_};
+  return {image_.counters, request_count, now_ - start_time - timer_time_, cpu_time_, timer_time_};
 }
 
 // Returns an index into the concatenation of all members.

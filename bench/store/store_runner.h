@@ -37,6 +37,7 @@ struct Measurement {
   std::uint64_t request_count = 0;
   Duration elapsed_time{};  // Without the time in which an idle store waits for a timer.
   Duration cpu_time{};
+  Duration timer_time{};  // What elapsed_time omits.
 };
 
 // Runs a store on a MetadataImage with a device profile. Its clock advances by the measured CPU
