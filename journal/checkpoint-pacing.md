@@ -54,10 +54,10 @@ differed by at most 7% in seconds.
 | 128 | 100,000 | 18,100; 53,500; 8.6 | 40,800; 74,000; 15 | 163,000; 209,000; 35 |
 | 128 | 1,000,000 | 84,100; 99,000; 15 | 216,000; 265,000; 37 | 204,000; 251,000; 32 |
 
-- **Without other backlogs,** the cost follows the changed *leaves*, and stops growing when every leaf has changed; 128 GiB have 131,072. It is not independent of the size:
+- **Without other backlogs,** the cost follows the changed *leaves*, of which 128 GiB can have 131,072. It is not independent of the size:
   64 times the data took 56 times the writes in the first column and 3 times in the second. A freed leaf lowers 256 scattered share counts, and a small store has few pages of counts to save.
 - **With full backlogs,** a thousand times the changed blocks take 1.7 times as long, and 64 times the data 46 times as long. The store finds a replaced block only when it merges the update into its leaf,
   and [the live layer shares its base's tree](../docs/design/store.md) only once the base's backlog is merged. That backlog has updates for nearly every leaf. So the store writes about one block for each MiB of data,
-  which takes 170 to 340 s for each TiB and agrees with the 1,985 s above. An idle store does that merge without a deletion too, and it also frees the blocks of earlier overwrites. The benchmark cannot
+  which takes 170 to 340 s for each TiB; the 1,985 s above are 250 for each TiB. An idle store does that merge without a deletion too, and it also frees the blocks of earlier overwrites. The benchmark cannot
   tell those from the snapshots' blocks, so the column is an upper bound.
 - A store that is short of space merges everything at once and without pacing. That was not measured here.
