@@ -80,6 +80,9 @@ PostgreSQL recovered from 100 of 100 groups in each of two runs, before and afte
 26 and 25 of 30 pairs of separate snapshots. The other pairs lacked their checkpoint record, or failed `pg_amcheck`, which is worse because
 that database starts.
 
+At 3dfc4e2c, on a busy machine with a load of about 75 on 32 CPUs, it again recovered from 100 of 100 groups. It recovered from 10 of 10 separate pairs in that
+run, and from 23 of 30 in a second one.
+
 The first long fault run ended in a drain that waited for six orphans, after two restores without logs. Their size and count
 fit the reader of a group's snapshot, which the new workload detaches just before a restore. That case is documented, so the
 workload now waits until the nodes have deleted its readers. The same seed then passed 92 faults, with 44 complete
