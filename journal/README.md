@@ -179,6 +179,7 @@ of its time; the [manual](../README.md#documentation) describes the present.
 - [The deterministic simulator](simulator.md)
 - [Fault testing on real processes](fault-testing.md)
 - [One command that checks the promises](promise-check.md)
+- [What a million seeds and all mutations found](million-seeds.md)
 - [Fuzzing](fuzzing.md)
 - [The load generator](load-generator.md)
 - [One benchmark on many machines](distributed-bench.md)

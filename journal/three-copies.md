@@ -148,9 +148,8 @@ Correlated failures dominate both. The loss of 4 of 400 nodes at once destroys 2
 
 ## What remains
 
-- The million seeds, which take 14 core-hours with `--copies 3`. A seed takes 50 ms, and its profile is flat: no function has over 3.2%, and the ciphers have 18%.
-- The independent promise check with pairs of faults under load.
-- `bench/main-job --copies 3` needs a capacity that admits its aggressors, and two kills together stall requests for up to 118 ms.
+- [A million seeds without a failure](million-seeds.md). They take 14 core-hours with `--copies 3`. A seed takes 50 ms, and its profile is flat: no function has over 3.2%, and the ciphers have 18%.
+- `bench/main-job --copies 3` misses its budget, already without a fault. That was not traced.
 - One member of a stripe at a time may be in maintenance, and a drain waits while another member is down. Two would be safe.
 - A stripe rebuilds two lost replicas one after the other. The controller assumes that the first intact replica is the source, while the
   holder takes the first in its quorum, so `rebuilds_per_store` may count a copy at the wrong source.
