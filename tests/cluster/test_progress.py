@@ -52,6 +52,8 @@ def test_commands_name_the_process_that_they_wait_for(start_cluster, tmp_path):
 
 def test_drain_shows_its_progress_with_an_estimate(start_cluster):
     cluster = start_cluster(media="ram")
+    # The rebalancer would move the other replica too, once its node has the lower capacity.
+    cluster.reconfigure_process("controller-0", "rebalance = false")
     create_filled_volume(cluster, "64MiB")
     source, drained, _ = cluster.get_stripe_nodes("data")
     # The copy runs at 1% of 10,000 IOPS, so it takes minutes.
