@@ -159,8 +159,8 @@ last had 0.89. The first two columns are single runs on 24 vCPUs that other work
 A second run of all changes, on 31 vCPUs at a load of 25 to 53, had 1,104 creations and 1,284 attaches a second, and peaks of 2,086 and 2,142 MiB.
 
 On 32 quiet vCPUs they had 1,167 creations and 2,615 attaches a second, and peaks of 2,101 and 2,214 MiB. So the machine's load was all that stood in the way of the rates.
-etcd grew by 18 MiB in 30 s at rest, or 0.6 MiB a second. That was not traced. The benchmark rested for 60 s in place of its default of 300, and the
-rebalancer's moves, which the synthetic nodes never finish, write records meanwhile.
+etcd grew by 18 MiB in the second half of a rest of 60 s. With the default of 300 s it did not grow, so the shortened rest had caused that miss in all runs.
+That run had 1,207 creations, 2,012 attaches, and peaks of 2,107 and 2,242 MiB.
 
 **The benchmark had never read the memory of a restarted controller,** which was twice that of a running one. It does now.
 

@@ -24,13 +24,13 @@ the time for a request, and the rates below are from the faster. Misses are bold
 | A round trip of 20 ms; stalls of up to 200 ms: `busy` and failovers | 35,882 `busy` | 0 | 0; 0 | |
 | Their p99 in ms, four runs on a busy machine | 851 | 40; 406 | 31 to 37; 321, 346, **413, 442** | Not traced. [Quiet runs](flow-control.md) had 225 to 259 |
 | Batched peak and sequential rates ÷ b1c60a04's | 1 | 0.9 | **0.65 to 0.88** | [Below](#the-peak) |
-| A silent node's stall of a write | | 10 ms | 3.1 ms in `bench/failover`. **Up to 66 ms** in a simulation of 260 clients at full booking | [Their timeouts are 2 to 8 ms](booked-through-a-kill.md), or the probes would saturate the other shards |
+| A silent node's stall of a write | | 10 ms | 3.1 ms in `bench/failover`. **40 to 326 ms** [with 300 clients beside aggressors](bugs/repeated-stalls-delay-requests.md#what-remains), and up to 66 in a simulation at full booking | [Their timeouts are 2 to 8 ms](booked-through-a-kill.md), or the probes would saturate the other shards |
 | Depth-1 logs beside checkpoints; mixed sizes in bursts; two crashes: p99 ÷ budget | Up to 2,500 | 1 | 0.58; 0.59; 0.45 | These book the default capacity. The earlier workloads offered up to twice as much, and were not kept |
 | Forged, replayed or truncated packets | | No effect, and counted | [Met](packet-authentication.md), with a fuzzer, and an MTU in the simulator | |
 | The request path's lines; tuned durations | 17,729; 210 | Fewer; 105 | **23,205; 162**, with `rpc` | [The transport's own size](one-transport.md#size). Three copies, several cores and families of clones were added to the same modules |
 | Known issues that should disappear | 6 | 0 | **5** | `ManyConnectionsTest` passes. `BurstTest`, `SaturatedLinkTest`, `TimerPollTest`, `LargeWriteTest` and the databases' margin [remain](../docs/known-issues.md#isolation) |
-| The scripts of earlier bugs | 133 | All pass | **126** | [Two are obsolete, and five need idle CPUs](promise-check.md#the-scripts-of-earlier-bugs) |
-| The same figures at 8 TiB | | | Only [a fully booked cluster](aged-cluster.md), at 0.40 budgets, and a main job with much steal time | |
+| The scripts of earlier bugs | 133 | All pass | **130** | [Two are obsolete and pass when adapted, and one was not run](promise-check.md#repeated-at-3dfc4e2c) |
+| The same figures at 8 TiB | | | Only [a fully booked cluster](aged-cluster.md), at up to 0.57 budgets, and the main job, at 1.12 | |
 
 SPDK's target was not run again. Beside b1c60a04, its replicated target served 44,000 IOPS a core to 250 clients at depth 1, on another machine.
 

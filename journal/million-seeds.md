@@ -8,8 +8,8 @@ its commit, because any change to the transport's timing selects other events.
 | afabd20a | 3 | 190,000 | 5 |
 | c7067586 | 3 | 195,000 | 1 |
 | | 2 | 220,000 | 2 |
-| | `converting` | 140,000 | 4 |
-| 3dfc4e2c | 3 | 350,000 | 4 |
+| | `converting` | 140,000 | 6 |
+| 3dfc4e2c | 3 | 365,000 | 4 |
 
 No seed returned wrong data. One lost blocks, which a hang had hidden.
 
@@ -26,10 +26,11 @@ No seed returned wrong data. One lost blocks, which a hang had hidden.
 
 | Commit; seed | What happens |
 |---|---|
-| c7067586; 1588626, and probably 3dfc4e2c; 151831 | [An abandoned request on the source fences the destination](bugs/abandoned-source-request-fences-destination.md) |
+| c7067586; 1588626, and probably 1138027 and 3dfc4e2c; 151831 | [An abandoned request on the source fences the destination](bugs/abandoned-source-request-fences-destination.md) |
 | c7067586; 1507129 | A restore without logs finds five members of a moving stripe with two copies, and takes them for three copies. The volume's conversion then never ended, which was not traced |
 | c7067586; 1061369 | A conversion to two copies needs a witness in the quorum, and both are full |
 | c7067586; 1077236 | After a restore without logs during a conversion, a stripe's takeover got only two promises |
+| c7067586; 1139308 | A converting volume did not become clean. Not traced |
 | 3dfc4e2c; 193143 | A repair stores one trim for each block of a range of hundreds of thousands, about 400 a second, while requests wait. Why those blocks count as corrupt was not traced |
 | 3dfc4e2c; 271847 | A takeover waits while two nodes are down and a third member is reported lost |
 | 3dfc4e2c; 295133 | All three replicas keep 216 lost blocks, so the volume stays degraded. No read of the run failed. Whether they had held data was not traced |

@@ -379,6 +379,11 @@ Of the 133 scripts that show the bugs of 37dcc9b on real processes, 126 passed u
 
 The reproductions of the stalled maintenance and of the slow link pass. The latter had a p99 of 34 ms with a round trip of 20 ms, and of 380 ms with stalls of up to 200 ms, without a failover or `busy`.
 
+### Repeated at 3dfc4e2c
+
+With seed 3, all 46 fault runs kept every promise: 347 faults, 1.3 million writes and 1.2 million reads, on both back ends and with two and three copies. P3 to P6 were kept in all four
+combinations. On an idle machine the four undecided scripts passed too. So 130 scripts pass unchanged and two adapted; `fully_booked_cluster_misses_budget` was not run.
+
 ### Stored data
 
 `format-2` and `format-3` come from 34 and 10 commits before their releases. So 37dcc9b and b1c60a04 were built, and wrote new states, which passed all of `test_released_state.py`; they are not kept. Since b1c60a04, no flag

@@ -73,8 +73,9 @@ A small volume does pay a little, for the messages and the pipeline's new classe
 The profiles are from an overloaded guest. Six times one core is 5.3 GB/s of writes on this CPU, so that target needs a cheaper byte: AF_XDP on the agent, or no second
 encryption of blocks that are already ciphertext. NVMe/TCP needs its queues' sockets on the helpers, with one more pair of mailboxes for commands and replies.
 
-**Depth 1** has a p50 of [33.0 µs on six cores and 32.6 on one](../docs/performance.md#one-large-volume), so helpers do not raise it. b1c60a04 had 27 µs on another guest. The two
-did not run alternately, so it is open whether the rest is the guest or the transport. The split itself added 1% of a lone request's instructions, as counted above.
+**Depth 1** has a p50 of [33.0 µs on six cores and 32.6 on one](../docs/performance.md#one-large-volume), so helpers do not raise it. Alternating with b1c60a04, a read takes 3 µs longer than then, and a write 4.
+[The packets' cipher](packet-authentication.md) is most of that for writes. In three alternating pairs with a temporary switch that skipped it, writes had 40.2, 37.1 and 37.1 µs with it,
+and 35.6, 34.6 and 34.6 without. Reads had 34.6, 30.3 and 31.6, against 35.6, 29.8 and 29.8; their other 1 to 2 µs were not traced. The split itself added 1% of a lone request's instructions, as counted above.
 
 ## Mistakes
 
